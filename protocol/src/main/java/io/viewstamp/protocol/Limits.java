@@ -1,0 +1,23 @@
+package io.viewstamp.protocol;
+
+/** Fixed limits of the wire protocol, shared by clients and nodes. */
+public final class Limits {
+    public static final int PROTOCOL_VERSION = 1;
+
+    public static final int MAX_KEY_BYTES = 4 * 1024;
+    public static final int MAX_VALUE_BYTES = 1024 * 1024;
+    public static final int MAX_REQUEST_BYTES = 1536 * 1024;
+    public static final int MAX_TXN_OPERATIONS = 128;
+
+    public static final long MIN_SESSION_TTL_MILLIS = 500;
+
+    /** Only a session with at most this TTL may campaign or join a shard set. */
+    public static final long MAX_CANDIDATE_TTL_MILLIS = 60_000;
+
+    /** A client sends request number n only when n is below its lowest pending number plus this count. */
+    public static final int MAX_PENDING_WRITES_PER_CLIENT = 4096;
+
+    public static final long DEFAULT_QUOTA_BYTES = 256L * 1024 * 1024;
+
+    private Limits() {}
+}

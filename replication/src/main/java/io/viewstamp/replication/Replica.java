@@ -1,0 +1,88 @@
+package io.viewstamp.replication;
+
+import java.util.List;
+
+/** One member of one group. All methods run on one thread, and never from within a call to the host. */
+public interface Replica {
+    /** Returned by {@link #submit} when nothing was appended. */
+    long REJECTED = -1;
+
+    /** Handles a message from the replica of this group on {@code sender}; it may be late or duplicated. */
+    void onMessage(String sender, Envelope envelope);
+
+    /** Every {@link ReplicaStorage} write up to and including {@code writeSequence} is durable. */
+    void onDurable(long writeSequence);
+
+    /** Runs timers; called about every 20 ms. */
+    void tick();
+
+    /** Writes and sends what has been batched since {@link ReplicaHost#requestFlush}. */
+    void flush();
+
+    /** The result of {@link ReplicaHost#isReachable} changed for some node. */
+    void onReachabilityChanged();
+
+    /** A connection to or from {@code node} was established, so earlier messages may have been lost. */
+    void onPeerConnected(String node);
+
+    /** A client reports a silent primary; a backup verifies that the primary's replica responds. */
+    void probePrimary();
+
+    /** Returns true on a serving primary whose log has room and whose epoch is not ending. */
+    boolean isAcceptingCommands();
+
+    /**
+     * Appends a command; may be called from within {@link ReplicaHost#execute}, {@link ReplicaHost#onServingChanged}
+     * and a confirmed action.
+     *
+     * @param command not empty, and its first byte is not 0
+     * @return the op-number, or {@link #REJECTED} unless {@link #isAcceptingCommands}
+     */
+    long submit(byte[] command);
+
+    /**
+     * Runs {@code action} once a quorum has confirmed this primary's view in a round that begins after this call.
+     * The action is discarded if the replica stops serving first. May be called wherever {@link #submit} may.
+     */
+    void confirmPrimary(Runnable action);
+
+    /** The host has durably stored a checkpoint of the state after {@code opNumber}; the log before it is dropped. */
+    void onCheckpointWritten(long opNumber);
+
+    /** Issues {@link ReplicaStorage#rewrite}, so that this group's earlier WAL records become obsolete. */
+    void rewriteStorage();
+
+    /** Returns the size of the log entries after the latest checkpoint, for the host's checkpoint policy. */
+    long getLogBytesSinceCheckpoint();
+
+    /** Returns the highest op-number that was passed to the host or covered by an installed checkpoint. */
+    long getCommitNumber();
+
+    /** Returns the latest committed configuration that this replica knows. */
+    Configuration getConfiguration();
+
+    /** Learns a committed configuration from another source, such as gossip. Ignored unless its epoch is later. */
+    void onConfigurationAnnounced(Configuration configuration);
+
+    /**
+     * Asks the primary to end {@code expectedEpoch} with these members, once each new one runs as a learner and has
+     * caught up. The request lapses after a few seconds or a view change, so callers repeat it until the epoch
+     * changes.
+     *
+     * @param members differs from the current members by one swap, or resizes between 3 and 5
+     * @return false if this replica is not the serving primary of {@code expectedEpoch}
+     * @throws IllegalArgumentException if {@code members} is not such a step
+     */
+    boolean requestReconfiguration(long expectedEpoch, List<String> members);
+
+    /** Starts a view change to {@code node}. Returns false unless this is the primary and {@code node} is caught up. */
+    boolean transferPrimary(String node);
+
+    /** Durably records an operator's declaration that {@code node} has lost its state; valid for {@code epoch} only. */
+    void declareLost(long epoch, String node);
+
+    ReplicaReport getReport();
+
+    /** Releases checkpoint readers and receivers. The host calls nothing afterwards. */
+    void close();
+}

@@ -1,0 +1,41 @@
+package io.viewstamp.replication;
+
+import java.util.random.RandomGenerator;
+
+/** The environment of one {@link Replica}. */
+public interface ReplicaHost {
+    String getNodeName();
+
+    long getNanoTime();
+
+    /** Returns a source that is seeded differently in each process. */
+    RandomGenerator getRandom();
+
+    ReplicaStorage getStorage();
+
+    Checkpoints getCheckpoints();
+
+    /** Sends without blocking; may drop the message. {@link Message#isBulk} selects the state transfer connection. */
+    void send(String node, Envelope envelope);
+
+    /** Returns the node-level failure detector's verdict; true for a node that it has not judged yet. */
+    boolean isReachable(String node);
+
+    /** Asks for one call of {@link Replica#flush} at the end of this event loop iteration. */
+    void requestFlush();
+
+    /** Executes a committed command, in op-number order. */
+    void execute(long opNumber, byte[] command);
+
+    /** The replica became, or ceased to be, a primary that has committed an entry of its own view. */
+    void onServingChanged(boolean serving);
+
+    /** The epoch, view or status changed. The host may call the replica's getters from here. */
+    void onStatusChanged();
+
+    /** A later incarnation of this member exists. The replica is durably recovering; the process should exit. */
+    void onSuperseded();
+
+    /** A rare or notable protocol step, for logs, metrics and coverage counters. */
+    void onEvent(ProtocolEvent event);
+}

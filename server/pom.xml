@@ -1,0 +1,45 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.viewstamp</groupId>
+    <artifactId>viewstamp-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>viewstamp-server</artifactId>
+  <description>The node</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-replication</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-statemachine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-management</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+  </dependencies>
+</project>

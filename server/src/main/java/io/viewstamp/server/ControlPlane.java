@@ -1,0 +1,40 @@
+package io.viewstamp.server;
+
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.server.DataPlane.HostedReplica;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Membership, placement and administration of one node. Every method runs on the control event loop. */
+public interface ControlPlane {
+    /**
+     * The first call; the node accepts connections afterwards.
+     *
+     * @param records what {@link DataPlane#storeRecord} stored in earlier runs
+     * @param replicas the replicas that were restarted from disk
+     */
+    void start(Map<String, byte[]> records, List<HostedReplica> replicas);
+
+    /** Handles bytes from {@link DataPlane#sendControlMessage}; an exception closes that connection. */
+    void onControlMessage(String node, byte[] message);
+
+    /** A handshake on a control connection succeeded, in either direction. {@code clusterId} may be 0. */
+    void onPeerConnected(String node, String address, long clusterId);
+
+    /** A connection attempt to {@code node} was refused. A lost control connection is retried at once. */
+    void onPeerRefused(String node);
+
+    /** A local replica started, or its epoch, view, status or serving flag changed. */
+    void onReplicaChanged(HostedReplica replica);
+
+    /** {@code sender} sent a replication message for a group that this node does not host; rate-limited. */
+    void onUnknownGroup(long groupId, String sender);
+
+    /** Handles a client's resolve or admin request; {@code responder} is called once and sets the response's id. */
+    void onRequest(Request request, Consumer<Response.Builder> responder);
+
+    /** Hands this node's primaries to other members, then runs {@code onDone}, within a few seconds at most. */
+    void handOver(Runnable onDone);
+}

@@ -1,0 +1,90 @@
+package io.viewstamp.server;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.replication.ReplicaReport;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's connections, replicas and storage, as the {@link ControlPlane} uses them. Methods are called on the
+ * control event loop, and callbacks run there later, never from within the call. After a storage failure the node
+ * discards both planes and builds new ones from disk, so pending callbacks never run.
+ */
+public interface DataPlane {
+    long getNanoTime();
+
+    long getWallClockMicros();
+
+    RandomGenerator getRandom();
+
+    /** Runs {@code action} on the control event loop after the delay, which may be 0. */
+    void schedule(long delayNanos, Runnable action);
+
+    /** Sets the id that handshakes check; until then it is 0, which matches any. */
+    void setClusterId(long clusterId);
+
+    /** Durably stores the control plane's record under {@code key}, or deletes it if {@code value} is null. */
+    void storeRecord(String key, byte @Nullable [] value, Runnable onDurable);
+
+    /** Sets or changes the address of {@code node}. Connections open on first use and close when long unused. */
+    void setPeerAddress(String node, String address);
+
+    /** Sends on a connection that carries only control messages; drops the message if that connection fails. */
+    void sendControlMessage(String node, byte[] message);
+
+    /** Sends to a seed whose name is unknown. A successful handshake causes {@link ControlPlane#onPeerConnected}. */
+    void sendControlMessageToAddress(String address, byte[] message);
+
+    /** Publishes the failure detector's verdict to all replicas. A node is reachable until stated otherwise. */
+    void setReachable(String node, boolean reachable);
+
+    /** Returns how long the WAL sync in progress has taken, or 0 if none is in progress. */
+    long getSyncStallNanos();
+
+    /** Returns the longest time for which any other event loop of this node has not run. */
+    long getLoopStallNanos();
+
+    /** Sets the route for redirects; a local replica's later epoch or view overrides it. */
+    void setRoute(Route route);
+
+    /** Starts a member of a new group; does nothing if the node hosts the group. Calls back once it is durable. */
+    void startInitialReplica(long groupId, Configuration configuration, Runnable onDurable);
+
+    /** Starts a learner, or converts a retiring or retired replica. Otherwise does nothing for a hosted group. */
+    void startLearner(long groupId, Configuration configuration);
+
+    /** Starts an empty replica in recovery mode, or passes {@code configuration} to the replica that exists. */
+    void startRecoveringReplica(long groupId, Configuration configuration);
+
+    /** Passes a committed configuration to the local replica, if there is one. */
+    void announceConfiguration(long groupId, Configuration configuration);
+
+    /** Stops the replica and deletes its data. From now on requests to the group fail with NAMESPACE_NOT_FOUND. */
+    void deleteGroup(long groupId);
+
+    void requestReconfiguration(long groupId, long expectedEpoch, List<String> members);
+
+    void transferPrimary(long groupId, String node);
+
+    void declareLost(long groupId, long epoch, String node, Runnable onDurable);
+
+    /** Collects a current report of every local replica, tombstones included. */
+    void collectReports(Consumer<List<HostedReplica>> callback);
+
+    /** Reads keys from the local replica in any status; see {@code GroupService.exportKeys}. Null if not hosted. */
+    void exportKeys(long groupId, ByteString fromKey, int maxBytes, Consumer<@Nullable List<KeyValue>> callback);
+
+    /** Handles a unary group request on this node with a node's rights. The callback runs exactly once. */
+    void callLocalGroup(Request request, Consumer<Response> callback);
+
+    /** A local replica and the counters of its namespace. */
+    record HostedReplica(long groupId, ReplicaReport report, NamespaceInfo info) {}
+}

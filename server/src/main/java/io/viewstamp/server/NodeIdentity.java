@@ -1,0 +1,13 @@
+package io.viewstamp.server;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a node presents itself to its cluster.
+ *
+ * @param seeds HOST:PORT addresses, which may include this node's own
+ * @param replacementTimeout how long a member is dead before it is replaced
+ */
+public record NodeIdentity(
+        String name, String advertisedAddress, String zone, List<String> seeds, Duration replacementTimeout) {}

@@ -1,0 +1,30 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.Route;
+
+/** The replicated log and the clock, as a {@link GroupService} uses them. No method calls back synchronously. */
+public interface ServiceContext {
+    /** Returned by {@link #submit} when nothing was appended. */
+    long REJECTED = -1;
+
+    /** Returns the monotonic clock. */
+    long getNanoTime();
+
+    /**
+     * Appends a command to the log. Unless {@link GroupService#stopServing} comes first, {@link GroupService#apply}
+     * later receives this same array with the returned op-number.
+     *
+     * @param command not empty, and its first byte is not 0; any non-empty protobuf message qualifies
+     * @return the op-number, or {@link #REJECTED} while the log is full or the epoch is ending
+     */
+    long submit(byte[] command);
+
+    /**
+     * Runs {@code action} once a quorum has confirmed, in a round that begins after this call, that this replica is
+     * still the primary. Actions run in call order; {@link GroupService#stopServing} discards those that have not run.
+     */
+    void confirmPrimary(Runnable action);
+
+    /** Returns the node's latest route to this group, for redirects. */
+    Route getRoute();
+}
