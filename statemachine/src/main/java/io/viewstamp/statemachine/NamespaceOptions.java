@@ -1,0 +1,34 @@
+package io.viewstamp.statemachine;
+
+/**
+ * The bounds of a namespace's memory. Replicas with different options cannot diverge: the primary logs each
+ * compaction, and logs the last three values when it activates the namespace.
+ *
+ * @param maxHistoryBytes the heap that superseded versions and events may use before the oldest are compacted
+ * @param maxHistoryAgeMillis how long a superseded version stays readable
+ * @param maxClientCount the size of the client table; the least recently active client is evicted
+ * @param maxCachedResultBytes the size of all results that the client table keeps for retries
+ * @param maxResponseBytes the keys and values in one response; a range always returns at least one key
+ */
+public record NamespaceOptions(
+        long maxHistoryBytes,
+        long maxHistoryAgeMillis,
+        int maxClientCount,
+        long maxCachedResultBytes,
+        int maxResponseBytes) {
+    public static final NamespaceOptions DEFAULT = new NamespaceOptions(2L << 20, 300_000, 65_536, 64L << 20, 2 << 20);
+
+    public NamespaceOptions {
+        checkPositive("maxHistoryBytes", maxHistoryBytes);
+        checkPositive("maxHistoryAgeMillis", maxHistoryAgeMillis);
+        checkPositive("maxClientCount", maxClientCount);
+        checkPositive("maxCachedResultBytes", maxCachedResultBytes);
+        checkPositive("maxResponseBytes", maxResponseBytes);
+    }
+
+    private static void checkPositive(String name, long value) {
+        if (value <= 0) {
+            throw new IllegalArgumentException(name + "=" + value + " is not positive");
+        }
+    }
+}
