@@ -1,0 +1,37 @@
+package io.viewstamp.management;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/**
+ * A report of a replica on this node. {@code epoch}, {@code members}, {@code previousMembers} and {@code protocolBytes}
+ * describe the latest committed configuration that it knows.
+ *
+ * @param primary the primary of {@code view}, whether or not that view has started
+ * @param serving true on a primary that accepts requests
+ * @param caughtUpBackups on a primary: the backups that could take over without a long state transfer
+ */
+public record LocalReplica(
+        long groupId,
+        long epoch,
+        List<String> members,
+        List<String> previousMembers,
+        ByteString protocolBytes,
+        Phase phase,
+        long view,
+        String primary,
+        boolean serving,
+        List<String> caughtUpBackups,
+        long storedBytes) {
+
+    /** The replica's status, reduced to what the manager distinguishes. */
+    public enum Phase {
+        /** A primary or backup in normal operation. */
+        NORMAL,
+        /** Exchanges state with other members: a view change, recovery, or entering or leaving an epoch. */
+        CHANGING,
+        LEARNER,
+        /** A tombstone without state. */
+        RETIRED
+    }
+}

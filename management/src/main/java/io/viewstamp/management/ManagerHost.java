@@ -1,0 +1,47 @@
+package io.viewstamp.management;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The clock, network and storage of a {@link Manager}, and the receiver of its notifications. Callbacks run later on
+ * the manager's thread. A notification may query the manager, but must schedule any call that changes it.
+ */
+public interface ManagerHost {
+    long getNanoTime();
+
+    long getWallClockMicros();
+
+    RandomGenerator getRandom();
+
+    void schedule(long delayNanos, Runnable action);
+
+    /** Sets or changes the address of {@code node}; precedes the first message to it. */
+    void setPeerAddress(String node, String address);
+
+    /** Delivers {@code message} to {@link Manager#onMessage} on {@code node}, or drops it. */
+    void sendMessage(String node, byte[] message);
+
+    /** Like {@link #sendMessage}, for a seed whose name is unknown. */
+    void sendMessageToAddress(String address, byte[] message);
+
+    /** Durably stores or replaces a record for the next {@link Manager#start}. */
+    void storeRecord(String key, byte[] value, Runnable onDurable);
+
+    /** Returns how long the disk sync in progress has taken, or 0. */
+    long getSyncStallNanos();
+
+    /** Returns the longest time for which another event loop of this node has not run. */
+    long getLoopStallNanos();
+
+    /** The cluster id was restored, initialized or adopted from a peer; called at most once. */
+    void onClusterIdChanged(long clusterId);
+
+    /** The failure detector's verdict changed. A node is reachable until stated otherwise. */
+    void onReachabilityChanged(String node, boolean reachable);
+
+    /** A group's descriptor or primary hint was restored or changed; see {@link Manager#findPrimaryHint}. */
+    void onGroupChanged(GroupDescriptor descriptor);
+
+    /** A node appeared, or its address, zone, process id, state or intent changed. */
+    void onMemberChanged(Member member);
+}

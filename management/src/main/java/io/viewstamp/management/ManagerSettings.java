@@ -1,0 +1,40 @@
+package io.viewstamp.management;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The identity and parameters of one node's manager.
+ *
+ * @param seeds addresses, which may include this node's own
+ * @param replacementTimeout how long a member has failed before it is replaced
+ * @param failureTimeout the shortest silence after which a backup suspects its primary's node; the heartbeat interval
+ *     is a quarter of it
+ * @param preferredPeerCount among equally loaded nodes, placement avoids giving a node more distinct peers than this.
+ *     Fewer peers mean larger batches and fewer heartbeats; more spread the work of a failover. {@link
+ *     Integer#MAX_VALUE} turns the preference off.
+ */
+public record ManagerSettings(
+        String name,
+        String address,
+        String zone,
+        List<String> seeds,
+        Duration replacementTimeout,
+        Duration failureTimeout,
+        int preferredPeerCount) {
+
+    public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMillis(400);
+    public static final int DEFAULT_PREFERRED_PEER_COUNT = 8;
+
+    public ManagerSettings {
+        seeds = List.copyOf(seeds);
+        if (failureTimeout.toMillis() < 40) {
+            throw new IllegalArgumentException("failureTimeout=" + failureTimeout + " must be at least 40 ms");
+        }
+    }
+
+    /** Creates settings with the default failure timeout and peer count. */
+    public ManagerSettings(String name, String address, String zone, List<String> seeds, Duration replacementTimeout) {
+        this(name, address, zone, seeds, replacementTimeout, DEFAULT_FAILURE_TIMEOUT, DEFAULT_PREFERRED_PEER_COUNT);
+    }
+}

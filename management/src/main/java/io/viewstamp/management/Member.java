@@ -1,0 +1,27 @@
+package io.viewstamp.management;
+
+/**
+ * A node of the cluster as this node sees it. The load figures are derived from descriptors and primary hints.
+ *
+ * @param processId {@link Manager#getProcessId} of the node's latest known run
+ */
+public record Member(
+        String name,
+        String address,
+        String zone,
+        long processId,
+        State state,
+        NodeIntent intent,
+        int replicaCount,
+        int primaryCount,
+        long storedBytes) {
+
+    /** The gossip layer's verdict. */
+    public enum State {
+        ALIVE,
+        /** The node failed a direct and an indirect probe, and has not refuted that yet. */
+        SUSPECT,
+        /** The suspicion outlasted its timeout. The node is still probed, and may return. */
+        DEAD
+    }
+}

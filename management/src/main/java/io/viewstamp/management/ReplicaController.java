@@ -1,0 +1,35 @@
+package io.viewstamp.management;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The replicas of one node, whatever their protocol. The manager repeats its calls, so each must be idempotent. Results
+ * arrive later, through {@link Manager#onReplicaChanged}.
+ */
+public interface ReplicaController {
+    /**
+     * Starts a replica. With {@link StartMode#RECOVERY}, a replica that exists receives {@code descriptor} instead. With
+     * {@link StartMode#RECONFIGURATION}, {@code descriptor} is the epoch that is about to end, and excludes this node.
+     */
+    void startReplica(GroupDescriptor descriptor, StartMode mode);
+
+    /** Passes a later epoch, which excludes this node, to the local replica. The protocol decides when it retires. */
+    void announceDescriptor(GroupDescriptor descriptor);
+
+    /** Stops the replica of a deleted group and deletes its data. */
+    void stopReplica(long groupId);
+
+    /**
+     * Asks the local primary to end {@code expectedEpoch} once the new members have caught up.
+     *
+     * @param members this node first; differs from the current members by one swap, or resizes between 3 and 5
+     */
+    void requestReconfiguration(long groupId, long expectedEpoch, List<String> members);
+
+    /** Asks the local primary to hand its role to the member {@code node}. */
+    void transferPrimary(long groupId, String node);
+
+    /** Passes a current report of every local replica to {@code callback}, later. */
+    void collectReports(Consumer<List<LocalReplica>> callback);
+}
