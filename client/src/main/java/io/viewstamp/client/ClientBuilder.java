@@ -1,0 +1,134 @@
+package io.viewstamp.client;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.viewstamp.client.spi.ClientLoop;
+import io.viewstamp.client.spi.Transport;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link ViewstampClient}. Only the endpoints are required. Not thread-safe. */
+public final class ClientBuilder {
+    private List<String> endpoints = List.of();
+    private Duration timeout = Duration.ofSeconds(10);
+    private double driftMarginFraction = 0.1;
+    private int maxPendingCalls = 100_000;
+    private long clusterId;
+    private UnaryOperator<String> addressTranslator = UnaryOperator.identity();
+    private BiConsumer<Channel, String> channelInitializer = (channel, address) -> {};
+    private @Nullable Executor callbackExecutor;
+    private @Nullable EventLoopGroup eventLoopGroup;
+    private @Nullable ClientLoop loop;
+    private @Nullable Transport transport;
+    private @Nullable RandomGenerator random;
+
+    ClientBuilder() {}
+
+    /** Sets the nodes to ask first. Each element is HOST:PORT or a comma-separated list of them. */
+    public ClientBuilder endpoints(String... endpoints) {
+        return endpoints(List.of(endpoints));
+    }
+
+    public ClientBuilder endpoints(List<String> endpoints) {
+        this.endpoints = endpoints.stream()
+                .flatMap(list -> Arrays.stream(list.split(",", -1)))
+                .map(String::strip)
+                .distinct()
+                .toList();
+        return this;
+    }
+
+    /** Sets the time that an operation may take, retries included. The default is 10 s. */
+    public ClientBuilder timeout(Duration timeout) {
+        this.timeout = timeout;
+        return this;
+    }
+
+    /** Sets the fraction of the TTL by which leadership ends before the session can expire. The default is 0.1. */
+    public ClientBuilder driftMarginFraction(double driftMarginFraction) {
+        this.driftMarginFraction = driftMarginFraction;
+        return this;
+    }
+
+    /** Sets how many calls may be pending before new ones fail with {@link UnavailableException}. */
+    public ClientBuilder maxPendingCalls(int maxPendingCalls) {
+        this.maxPendingCalls = maxPendingCalls;
+        return this;
+    }
+
+    /** Accepts only nodes of this cluster. By default the client pins the first cluster id that it sees. */
+    public ClientBuilder clusterId(long clusterId) {
+        this.clusterId = clusterId;
+        return this;
+    }
+
+    /** Maps each endpoint and advertised address to the HOST:PORT to connect to. Runs on the I/O thread. */
+    public ClientBuilder addressTranslator(UnaryOperator<String> addressTranslator) {
+        this.addressTranslator = addressTranslator;
+        return this;
+    }
+
+    /** Sets where futures complete and listeners run. The default is shared pools of daemon threads. */
+    public ClientBuilder callbackExecutor(Executor callbackExecutor) {
+        this.callbackExecutor = callbackExecutor;
+        return this;
+    }
+
+    /**
+     * Completes futures and runs listeners on the I/O thread, which saves a thread switch per operation. Off by
+     * default because a slow callback then delays renewals; use it when no callback blocks (journal/client-core.md).
+     */
+    public ClientBuilder directExecutor() {
+        return callbackExecutor(Runnable::run);
+    }
+
+    /** Runs the client on one loop of this NIO or epoll group, which the caller shuts down. */
+    public ClientBuilder eventLoopGroup(EventLoopGroup eventLoopGroup) {
+        this.eventLoopGroup = eventLoopGroup;
+        return this;
+    }
+
+    /** Receives each new channel and its HOST:PORT before the client adds its handler, for example to add TLS. */
+    public ClientBuilder channelInitializer(BiConsumer<Channel, String> channelInitializer) {
+        this.channelInitializer = channelInitializer;
+        return this;
+    }
+
+    /** Replaces Netty. With {@link #random} and {@link #directExecutor} the client is deterministic. */
+    public ClientBuilder environment(ClientLoop loop, Transport transport) {
+        this.loop = loop;
+        this.transport = transport;
+        return this;
+    }
+
+    /** Sets the source of jitter and request tokens, which the client uses only on its loop. */
+    public ClientBuilder random(RandomGenerator random) {
+        this.random = random;
+        return this;
+    }
+
+    /** Creates the client. Connections open on first use. */
+    @SuppressWarnings("DoNotCallSuggester")
+    public ViewstampClient build() {
+        throw new UnsupportedOperationException("the client has no implementation: "
+                + Arrays.asList(
+                        endpoints,
+                        timeout,
+                        driftMarginFraction,
+                        maxPendingCalls,
+                        clusterId,
+                        addressTranslator,
+                        channelInitializer,
+                        callbackExecutor,
+                        eventLoopGroup,
+                        loop,
+                        transport,
+                        random));
+    }
+}

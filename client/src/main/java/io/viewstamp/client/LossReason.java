@@ -1,0 +1,13 @@
+package io.viewstamp.client;
+
+/** Why a {@link Leadership} ended. */
+public enum LossReason {
+    /** The holder resigned, left the shard set, or closed its session or client. */
+    RESIGNED,
+    /** The shard set asked for the shard, in order to move it. */
+    RELEASE_REQUESTED,
+    /** No renewal was acknowledged before the leadership deadline. */
+    DEADLINE_PASSED,
+    /** The session expired or was revoked, or its namespace was deleted or replaced. */
+    SESSION_ENDED
+}

@@ -1,0 +1,41 @@
+package io.viewstamp.client;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.TxnOperation;
+
+/** One step of a {@link Transaction}. Any other step can be passed as a {@link TxnOperation}. */
+public record Operation(TxnOperation operation) {
+    public static Operation get(String key) {
+        return get(KeyRange.key(key));
+    }
+
+    public static Operation get(KeyRange range) {
+        return new Operation(TxnOperation.newBuilder()
+                .setRange(RangeRequest.newBuilder().setKey(range.start()).setRangeEnd(range.end()))
+                .build());
+    }
+
+    public static Operation put(String key, String value) {
+        return put(ByteString.copyFromUtf8(key), ByteString.copyFromUtf8(value));
+    }
+
+    public static Operation put(ByteString key, ByteString value) {
+        return new Operation(TxnOperation.newBuilder()
+                .setPut(PutRequest.newBuilder().setKey(key).setValue(value))
+                .build());
+    }
+
+    public static Operation delete(String key) {
+        return delete(KeyRange.key(key));
+    }
+
+    public static Operation delete(KeyRange range) {
+        return new Operation(TxnOperation.newBuilder()
+                .setDeleteRange(
+                        DeleteRangeRequest.newBuilder().setKey(range.start()).setRangeEnd(range.end()))
+                .build());
+    }
+}

@@ -1,0 +1,28 @@
+package io.viewstamp.client;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.WatchRequest;
+import io.viewstamp.protocol.WatchResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** Protocol messages in and out, with the routing, retries and typed errors of {@link Namespace}. */
+public interface RawNamespace {
+    /** Sends a read or {@code renew_sessions}. The client sets the request's id and group id. */
+    CompletableFuture<Response> call(Request request);
+
+    /** Executes {@code command} at most once, in call order with the client's other writes. */
+    CompletableFuture<CommandResult> execute(Command command);
+
+    /**
+     * Opens a watch that resumes by revision. The listener's first response has no events and confirms the watch; a
+     * later one without events reports progress. Completes when the watch is established.
+     */
+    CompletableFuture<Watch> watch(WatchRequest request, StreamListener<WatchResponse> listener);
+
+    /** Streams the current state of {@code election} and later ones, never an earlier one. */
+    CompletableFuture<Subscription> observeLeader(String election, StreamListener<LeaderInfo> listener);
+}

@@ -1,0 +1,68 @@
+package io.viewstamp.client;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.internal.Blocking;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A lease that the client renews, and that owns candidacies, shards and ephemeral keys. It ends only when it is closed
+ * or the cluster reports its end, so it survives an outage longer than its TTL if the cluster still has it.
+ */
+public interface Session extends AutoCloseable {
+    long getId();
+
+    Duration getTtl();
+
+    /** True until the session is closed or known to have ended. */
+    boolean isOpen();
+
+    /** Completes normally after a close, and with a {@link SessionEndedException} after any other end. */
+    CompletableFuture<Void> whenEnded();
+
+    /**
+     * Joins the election's FIFO queue and completes when this session leads. No timeout applies. Cancelling the
+     * future withdraws the candidacy. A session has at most one campaign or leadership per election.
+     */
+    CompletableFuture<Leadership> campaignAsync(String election, ByteString value);
+
+    default CompletableFuture<Leadership> campaignAsync(String election, String value) {
+        return campaignAsync(election, ByteString.copyFromUtf8(value));
+    }
+
+    /** Blocks until this session leads. An interrupt withdraws the candidacy. */
+    default Leadership campaign(String election, String value) {
+        return Blocking.call(() -> campaignAsync(election, value));
+    }
+
+    /** Campaigns, but withdraws and returns an empty result after {@code timeout}. */
+    CompletableFuture<Optional<Leadership>> tryCampaignAsync(String election, ByteString value, Duration timeout);
+
+    default Optional<Leadership> tryCampaign(String election, String value, Duration timeout) {
+        return Blocking.call(() -> tryCampaignAsync(election, ByteString.copyFromUtf8(value), timeout));
+    }
+
+    /** Joins a set of {@code shardCount} shards. {@code listener} may run before the future completes. */
+    CompletableFuture<ShardMembership> joinShardSetAsync(
+            String shardSet, int shardCount, String workerName, ShardListener listener);
+
+    default ShardMembership joinShardSet(String shardSet, int shardCount, String workerName, ShardListener listener) {
+        return Blocking.call(() -> joinShardSetAsync(shardSet, shardCount, workerName, listener));
+    }
+
+    /** Stops leading, waits for {@link ShardListener#onReleased} of each shard, then ends the session. */
+    CompletableFuture<Void> closeAsync();
+
+    /** Like {@link #closeAsync}, but ignores an unreachable cluster, where the session expires by itself. */
+    @Override
+    default void close() {
+        try {
+            Blocking.call(this::closeAsync);
+        } catch (ViewstampException e) {
+            LoggerFactory.getLogger(Session.class)
+                    .warn("close of session {} is unconfirmed: {}", getId(), e.getMessage());
+        }
+    }
+}

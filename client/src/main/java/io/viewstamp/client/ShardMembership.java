@@ -1,0 +1,31 @@
+package io.viewstamp.client;
+
+import io.viewstamp.client.internal.Blocking;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One session's membership in a shard set. */
+public interface ShardMembership extends AutoCloseable {
+    /** Returns the grant of {@code shard}, with its fencing token and deadline, while this worker owns it. */
+    Optional<Leadership> getOwnership(int shard);
+
+    default boolean isOwner(int shard) {
+        return getOwnership(shard).isPresent();
+    }
+
+    /** Returns the owned shards in ascending order. */
+    List<Integer> getOwnedShards();
+
+    /** Releases every shard through the listener, then leaves the set. Do not wait for it inside the listener. */
+    CompletableFuture<Void> leaveAsync();
+
+    default void leave() {
+        Blocking.call(this::leaveAsync);
+    }
+
+    @Override
+    default void close() {
+        leave();
+    }
+}

@@ -1,0 +1,32 @@
+package io.viewstamp.client;
+
+import io.viewstamp.client.internal.Blocking;
+import java.util.concurrent.CompletableFuture;
+
+/** A connection to one cluster. Create one per process and share it between threads. */
+public interface ViewstampClient extends AutoCloseable {
+    /** Creates a client with default settings. Each argument is HOST:PORT or a comma-separated list of them. */
+    static ViewstampClient connect(String... endpoints) {
+        return builder().endpoints(endpoints).build();
+    }
+
+    static ClientBuilder builder() {
+        return new ClientBuilder();
+    }
+
+    /** Returns a handle without contacting the cluster. Handles of one name share routing and write order. */
+    Namespace getNamespace(String name);
+
+    Admin getAdmin();
+
+    /** Closes the sessions, so that successors are granted at once, and then the connections. Never fails. */
+    CompletableFuture<Void> closeAsync();
+
+    @Override
+    default void close() {
+        Blocking.call(this::closeAsync);
+    }
+
+    /** Stops leading and drops all connections without informing the cluster. Sessions expire after their TTL. */
+    void abort();
+}

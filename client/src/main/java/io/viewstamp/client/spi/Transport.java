@@ -1,0 +1,30 @@
+package io.viewstamp.client.spi;
+
+import com.google.protobuf.MessageLite;
+import java.nio.ByteBuffer;
+
+/**
+ * Ordered connections that carry frames. Every method and every listener runs on the {@link ClientLoop}, and no
+ * listener runs inside a call to the transport.
+ */
+public interface Transport {
+    /** Starts connecting to {@code address} (HOST:PORT). A failure is reported to {@link Listener#onClosed}. */
+    Connection connect(String address, Listener listener);
+
+    /** The sending side of a connection. */
+    interface Connection {
+        /** Sends {@code message} as one frame; buffers it while the connection is being established. */
+        void send(MessageLite message);
+
+        /** Closes the connection. The client ignores later calls to the listener. */
+        void close();
+    }
+
+    /** The receiving side of a connection. */
+    interface Listener {
+        /** Receives one frame without its length prefix. {@code frame} is valid only during this call. */
+        void onFrame(ByteBuffer frame);
+
+        void onClosed(String reason);
+    }
+}
