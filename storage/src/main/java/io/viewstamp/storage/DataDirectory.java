@@ -1,0 +1,38 @@
+package io.viewstamp.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/** A flat directory. A creation, renaming or deletion is durable only after {@link #sync}. Thread-safe. */
+public interface DataDirectory {
+    /**
+     * Excludes other users of the directory until the result is closed or the process ends.
+     *
+     * @throws StorageRefusedException if the directory is in use
+     */
+    Closeable lock() throws IOException;
+
+    /** Returns the names of the regular files, sorted. */
+    List<String> listFiles() throws IOException;
+
+    /** Opens an existing file for reading. */
+    DataFile openForReading(String name) throws IOException;
+
+    /** Opens a file for writing; creates it if it is absent. */
+    DataFile openForWriting(String name) throws IOException;
+
+    /** Like {@link #openForWriting}, for writes of whole aligned blocks only, which may bypass the page cache. */
+    DataFile openForBlockWriting(String name) throws IOException;
+
+    /** Atomically replaces {@code target}. */
+    void rename(String source, String target) throws IOException;
+
+    /** Deletes the file if it exists. */
+    void delete(String name) throws IOException;
+
+    /** Keeps the content of a file in the {@code damaged} subdirectory, where it outlives {@link #delete}. */
+    void preserveDamaged(String name) throws IOException;
+
+    void sync() throws IOException;
+}

@@ -1,0 +1,200 @@
+package io.viewstamp.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A directory of the operating system's file system. {@link #lock} creates it. */
+public final class LocalDataDirectory implements DataDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalDataDirectory.class);
+    private static final int DIRECT_ALIGNMENT_BYTES = 4096;
+
+    /** Closing any descriptor of a file drops the process's POSIX lock on it, so a second attempt must not open it. */
+    private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+    private final Path path;
+
+    public LocalDataDirectory(Path path) {
+        this.path = path.toAbsolutePath();
+    }
+
+    @Override
+    public Closeable lock() throws IOException {
+        createDurably(path);
+        Path realPath = path.toRealPath();
+        if (!LOCKED_PATHS.add(realPath)) {
+            throw new StorageRefusedException(this + " is already open in this process");
+        }
+        try {
+            FileChannel channel = lockFile(path.resolve("lock"));
+            return () -> {
+                if (channel.isOpen()) {
+                    channel.close();
+                    LOCKED_PATHS.remove(realPath);
+                }
+            };
+        } catch (IOException e) {
+            LOCKED_PATHS.remove(realPath);
+            throw e;
+        }
+    }
+
+    private FileChannel lockFile(Path file) throws IOException {
+        FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+        try {
+            if (channel.tryLock() == null) {
+                throw new StorageRefusedException(this + " is locked by another process");
+            }
+            return channel;
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    private static void createDurably(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDurably(parent);
+            Files.createDirectories(directory);
+            syncDirectory(parent);
+        }
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public DataFile openForReading(String name) throws IOException {
+        return new ChannelFile(name, FileChannel.open(path.resolve(name), READ));
+    }
+
+    @Override
+    public DataFile openForWriting(String name) throws IOException {
+        return new ChannelFile(name, FileChannel.open(path.resolve(name), CREATE, WRITE));
+    }
+
+    /** Uses direct I/O where the file system allows it; blocks must then be multiples of 4 KiB. */
+    @Override
+    public DataFile openForBlockWriting(String name) throws IOException {
+        try {
+            if (DIRECT_ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+                return new ChannelFile(name, FileChannel.open(path.resolve(name), CREATE, WRITE, getDirectOption()));
+            }
+        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+            LOG.debug("Direct I/O is unavailable in {}", this, e);
+        }
+        return openForWriting(name);
+    }
+
+    /** The option is in the optional module jdk.unsupported. */
+    private static OpenOption getDirectOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
+    }
+
+    @Override
+    public void rename(String source, String target) throws IOException {
+        Files.move(path.resolve(source), path.resolve(target), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(path.resolve(name));
+    }
+
+    @Override
+    public void preserveDamaged(String name) throws IOException {
+        Path damagedDirectory = path.resolve("damaged");
+        createDurably(damagedDirectory);
+        Path source = path.resolve(name);
+        Path target = damagedDirectory.resolve(name);
+        for (int suffix = 1; Files.exists(target); suffix++) {
+            if (Files.isSameFile(source, target)) {
+                return;
+            }
+            target = damagedDirectory.resolve(name + "~" + suffix);
+        }
+        try {
+            Files.createLink(target, source);
+        } catch (IOException | UnsupportedOperationException e) {
+            Files.copy(source, target);
+        }
+        syncDirectory(damagedDirectory);
+    }
+
+    @Override
+    public void sync() throws IOException {
+        syncDirectory(path);
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "data directory " + path;
+    }
+
+    private record ChannelFile(String name, FileChannel channel) implements DataFile {
+        @Override
+        public long getSizeBytes() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long position, byte[] target, int offset, int length) throws IOException {
+            ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, position + buffer.position() - offset) < 0) {
+                    throw new EOFException(name + " ends before position=" + (position + length));
+                }
+            }
+        }
+
+        @Override
+        public void write(long position, byte[] source, int offset, int length) throws IOException {
+            ByteBuffer buffer = ByteBuffer.wrap(source, offset, length);
+            while (buffer.hasRemaining()) {
+                channel.write(buffer, position + buffer.position() - offset);
+            }
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

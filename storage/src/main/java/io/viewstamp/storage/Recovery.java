@@ -1,0 +1,224 @@
+package io.viewstamp.storage;
+
+import io.viewstamp.storage.FrameIndex.Frame;
+import io.viewstamp.storage.StoredGroup.Condition;
+import io.viewstamp.storage.WatermarkStore.Watermark;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a data directory and judges it. The previous run and its watermark stay unchanged until the new run, which
+ * records the verdict, is durable. A crash in between therefore leads to the same verdict again.
+ */
+final class Recovery {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+    private final StorageOptions options;
+    private final DataDirectory directory;
+    private final List<String> fileNames;
+    private final SortedMap<Long, ReplayedGroup> replayedGroups = new TreeMap<>();
+    private final List<WalRecord.Rewrite> groups = new ArrayList<>();
+    private final SortedMap<String, byte[]> nodeRecords = new TreeMap<>();
+    private final Map<Long, CheckpointFile> checkpoints = new TreeMap<>();
+    private final Set<String> obsoleteFiles = new TreeSet<>();
+    private long nextRunNumber;
+
+    private Recovery(StorageOptions options, DataDirectory directory) throws IOException {
+        this.options = options;
+        this.directory = directory;
+        fileNames = directory.listFiles();
+    }
+
+    static Recovery recoverDirectory(StorageOptions options, StorageEnvironment environment) throws IOException {
+        // A killed process may have renamed the manifest without syncing it; nothing may be deleted on that basis.
+        environment.directory().sync();
+        Recovery recovery = new Recovery(options, environment.directory());
+        recovery.recover(environment.watermarkStore().read());
+        return recovery;
+    }
+
+    private void recover(@Nullable Watermark watermark) throws IOException {
+        Manifest manifest = fileNames.contains(Manifest.FILE_NAME) ? Manifest.readFrom(directory) : null;
+        if (manifest != null && !manifest.nodeName().equals(options.nodeName())) {
+            throw new StorageRefusedException(
+                    directory + " belongs to node " + manifest.nodeName() + ", not to node " + options.nodeName());
+        }
+        nextRunNumber = 1
+                + Math.max(manifest == null ? 0 : manifest.runNumber(), watermark == null ? 0 : watermark.runNumber());
+        for (String name : fileNames) {
+            if (name.startsWith(SegmentPool.NAME_PREFIX) || name.startsWith(CheckpointFile.NAME_PREFIX)) {
+                obsoleteFiles.add(name);
+            }
+        }
+        Condition verdict = manifest == null ? Condition.CORRUPT : replayRun(manifest, watermark);
+        if (verdict == Condition.CORRUPT && !isUnused()) {
+            LOG.error(
+                    "The write-ahead log in {} is damaged; its files are kept in the damaged subdirectory", directory);
+            for (String name : fileNames) {
+                if (obsoleteFiles.contains(name) || name.equals(Manifest.FILE_NAME)) {
+                    directory.preserveDamaged(name);
+                }
+            }
+        } else if (verdict == Condition.STALE) {
+            LOG.error("{} is older than {}, which this node has already synced", directory, watermark);
+        }
+        for (ReplayedGroup group : replayedGroups.values()) {
+            group.applyVerdict(verdict, options.trustDisk());
+            verifyCheckpoint(group);
+            WalRecord.Rewrite rewrite = group.createRewrite();
+            if (rewrite != null) {
+                groups.add(rewrite);
+            }
+        }
+        deleteOtherRuns(manifest);
+    }
+
+    /** Returns true if the directory is empty, or holds only the empty first frame of an interrupted first start. */
+    private boolean isUnused() throws IOException {
+        String firstSegment = SegmentPool.getFileName(nextRunNumber, 0);
+        if (fileNames.contains(Manifest.FILE_NAME) || !obsoleteFiles.stream().allMatch(firstSegment::equals)) {
+            return false;
+        }
+        byte[] secondRunId = new byte[Long.BYTES];
+        if (!obsoleteFiles.isEmpty()) {
+            try (DataFile file = directory.openForReading(firstSegment)) {
+                if (file.getSizeBytes() >= options.blockSizeBytes() + secondRunId.length) {
+                    file.read(options.blockSizeBytes(), secondRunId, 0, secondRunId.length);
+                }
+            }
+        }
+        return ByteBuffer.wrap(secondRunId).getLong() == 0;
+    }
+
+    private Condition replayRun(Manifest manifest, @Nullable Watermark watermark) throws IOException {
+        FrameIndex index = new FrameIndex(directory, fileNames, manifest);
+        // Only the last frame can be torn.
+        long syncedSequence = Math.max(manifest.durableFrameSequence(), index.getLastSequence() - 1);
+        // A watermark that is behind a synced frame is itself an old copy, and proves nothing.
+        Watermark usable = watermark != null
+                        && watermark.runId() == manifest.runId()
+                        && watermark.frameSequence() >= syncedSequence
+                ? watermark
+                : null;
+        List<Frame> frames = index.getFrames().stream()
+                .filter(frame -> usable == null || frame.header().sequence() <= usable.frameSequence())
+                .toList();
+        try (WalReader reader = new WalReader(directory, frames, manifest.firstFrameSequence())) {
+            reader.readRecords(this::applyRecord);
+            long intactSequence = reader.getIntactSequence();
+            if (reader.isMalformed() || intactSequence < syncedSequence) {
+                return Condition.CORRUPT;
+            }
+            if (usable != null && intactSequence == usable.frameSequence()) {
+                return Condition.CURRENT;
+            }
+        }
+        if (index.isTailSegmentMissing()) {
+            return Condition.CORRUPT;
+        }
+        boolean laterRunExisted = watermark != null
+                && watermark.runId() != manifest.runId()
+                && watermark.runNumber() >= manifest.runNumber();
+        return usable != null || laterRunExisted ? Condition.STALE : Condition.UNVERIFIED;
+    }
+
+    private void applyRecord(WalRecord record) {
+        switch (record) {
+            case WalRecord.Append append ->
+                replayedGroups
+                        .computeIfAbsent(append.groupId(), ReplayedGroup::new)
+                        .applyAppend(append);
+            case WalRecord.Rewrite rewrite ->
+                replayedGroups
+                        .computeIfAbsent(rewrite.groupId(), ReplayedGroup::new)
+                        .applyRewrite(rewrite);
+            case WalRecord.Deletion deletion -> replayedGroups.remove(deletion.groupId());
+            case WalRecord.NodeRecord node -> {
+                byte[] value = node.value();
+                if (value == null) {
+                    nodeRecords.remove(node.key());
+                } else {
+                    nodeRecords.put(node.key(), value);
+                }
+            }
+        }
+    }
+
+    private void verifyCheckpoint(ReplayedGroup group) throws IOException {
+        CheckpointFile file = group.createCheckpointFile();
+        if (file == null) {
+            return;
+        }
+        boolean exists = obsoleteFiles.contains(file.getName());
+        if (exists && CheckpointFormat.verifyFile(directory, file)) {
+            checkpoints.put(file.getGroupId(), file);
+            obsoleteFiles.remove(file.getName());
+            return;
+        }
+        LOG.error("{} in {} is {}", file, directory, exists ? "damaged" : "missing");
+        if (exists) {
+            directory.preserveDamaged(file.getName());
+        }
+        group.discardState();
+    }
+
+    /** Frees the segments of interrupted starts, whose names the new run may need. */
+    private void deleteOtherRuns(@Nullable Manifest manifest) throws IOException {
+        for (String name : fileNames) {
+            if (name.startsWith(SegmentPool.NAME_PREFIX)
+                    && (manifest == null || !name.startsWith(SegmentPool.getNamePrefix(manifest.runNumber())))) {
+                directory.delete(name);
+                obsoleteFiles.remove(name);
+            }
+        }
+    }
+
+    /** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
+    void deleteObsoleteFiles() throws IOException {
+        for (String name : obsoleteFiles) {
+            directory.delete(name);
+        }
+    }
+
+    long getNextRunNumber() {
+        return nextRunNumber;
+    }
+
+    /** Returns the records that start the new run. */
+    List<WalRecord> createRecords() {
+        List<WalRecord> records = new ArrayList<>();
+        nodeRecords.forEach((key, value) -> records.add(new WalRecord.NodeRecord(key, value)));
+        records.addAll(groups);
+        return records;
+    }
+
+    List<StoredGroup> getGroups() {
+        return groups.stream()
+                .map(group -> new StoredGroup(
+                        group.groupId(),
+                        group.condition(),
+                        group.metadata(),
+                        group.checkpointOpNumber(),
+                        group.entries(),
+                        group.commitNumber()))
+                .toList();
+    }
+
+    SortedMap<String, byte[]> getNodeRecords() {
+        return nodeRecords;
+    }
+
+    Map<Long, CheckpointFile> getCheckpoints() {
+        return checkpoints;
+    }
+}

@@ -1,0 +1,143 @@
+package io.viewstamp.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * One node's data directory. Thread-safe. Only {@link #open}, {@link #readCheckpoint} and {@link #close} block. All
+ * writes share one increasing write sequence, are atomic, and become durable in that order. After a failure, writes
+ * are discarded.
+ */
+public final class Storage implements Closeable {
+    private final Closeable directoryLock;
+    private final TaskRunner tasks;
+    private final WriteAheadLog log;
+    private final CheckpointStore checkpoints;
+    private final Map<Long, CheckpointFile> storedCheckpoints = new ConcurrentHashMap<>();
+
+    /**
+     * An open storage and what it held. The storage keeps no reference to the log entries.
+     *
+     * @param groups in order of group id
+     */
+    public record Opened(Storage storage, List<StoredGroup> groups, SortedMap<String, byte[]> nodeRecords) {}
+
+    /** Decodes the content of a checkpoint. */
+    @FunctionalInterface
+    public interface CheckpointLoader<T> {
+        T load(InputStream content) throws IOException;
+    }
+
+    /** Encodes the content of a checkpoint. */
+    @FunctionalInterface
+    public interface CheckpointSource {
+        void writeTo(OutputStream content) throws IOException;
+    }
+
+    private Storage(Closeable directoryLock, TaskRunner tasks, WriteAheadLog log, CheckpointStore checkpoints) {
+        this.directoryLock = directoryLock;
+        this.tasks = tasks;
+        this.log = log;
+        this.checkpoints = checkpoints;
+    }
+
+    /**
+     * Replays and verifies the directory, and copies its live records into a new run of the WAL. All that is returned
+     * is therefore durable, whatever the page cache held, and a torn tail is never appended to.
+     *
+     * @throws StorageRefusedException if a retry cannot succeed; after another exception, as on a full disk, it can
+     */
+    public static Opened open(StorageOptions options, StorageEnvironment environment, StorageListener listener)
+            throws IOException {
+        Closeable directoryLock = environment.directory().lock();
+        try {
+            Recovery recovery = Recovery.recoverDirectory(options, environment);
+            TaskRunner tasks = new TaskRunner(environment, listener);
+            WriteAheadLog log = new WriteAheadLog(options, environment, listener, tasks, recovery.getNextRunNumber());
+            try {
+                log.startRun(recovery.createRecords());
+                recovery.deleteObsoleteFiles();
+            } catch (IOException | RuntimeException e) {
+                tasks.close();
+                closeAfterFailure(log, e);
+                throw e;
+            }
+            CheckpointStore checkpoints =
+                    new CheckpointStore(environment.directory(), tasks, recovery.getNextRunNumber());
+            Storage storage = new Storage(directoryLock, tasks, log, checkpoints);
+            storage.storedCheckpoints.putAll(recovery.getCheckpoints());
+            return new Opened(
+                    storage, recovery.getGroups(), Collections.unmodifiableSortedMap(recovery.getNodeRecords()));
+        } catch (IOException | RuntimeException e) {
+            closeAfterFailure(directoryLock, e);
+            throw e;
+        }
+    }
+
+    private static void closeAfterFailure(Closeable resource, Exception failure) {
+        try {
+            resource.close();
+        } catch (IOException e) {
+            failure.addSuppressed(e);
+        }
+    }
+
+    /**
+     * Loads the checkpoint of a {@link StoredGroup} whose {@code checkpointOpNumber} is not 0, on the calling thread.
+     * Call it before the group's first write.
+     */
+    public <T> T readCheckpoint(long groupId, CheckpointLoader<T> loader) throws IOException {
+        CheckpointFile file = storedCheckpoints.get(groupId);
+        if (file == null) {
+            throw new IllegalArgumentException("groupId=" + groupId + " has no stored checkpoint");
+        }
+        return checkpoints.load(file, loader);
+    }
+
+    /**
+     * Returns the handle of a stored or new group. A group gets another handle only after {@link GroupStorage#delete}.
+     *
+     * @param groupExecutor the thread that uses the handle; it runs the handle's callbacks
+     */
+    public GroupStorage openGroup(long groupId, Executor groupExecutor) {
+        return new GroupStorage(groupId, groupExecutor, log, checkpoints, storedCheckpoints);
+    }
+
+    /** Stores a small value, which the caller must not modify afterwards. Returns the write sequence. */
+    public long putNodeRecord(String key, byte[] value) {
+        return log.submit(new WalRecord.NodeRecord(key, value), null);
+    }
+
+    /** Returns the write sequence. */
+    public long deleteNodeRecord(String key) {
+        return log.submit(new WalRecord.NodeRecord(key, null), null);
+    }
+
+    /** Returns the size of the writes that are not durable yet. The caller bounds it by admission control. */
+    public long getPendingBytes() {
+        return log.getPendingBytes();
+    }
+
+    /** Returns how long the sync in progress has taken so far, or 0 if no write is pending. */
+    public long getSyncAgeNanos() {
+        return log.getSyncAgeNanos();
+    }
+
+    /** Waits for running tasks and releases the directory. Writes that are not durable yet may be discarded. */
+    @Override
+    public void close() throws IOException {
+        tasks.close();
+        try (directoryLock;
+                log) {
+            checkpoints.closeFiles();
+        }
+    }
+}

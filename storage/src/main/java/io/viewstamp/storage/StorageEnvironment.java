@@ -1,0 +1,21 @@
+package io.viewstamp.storage;
+
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a {@link Storage} needs from the process. Each executor runs its tasks one at a time, in order, and never
+ * within {@code execute}.
+ *
+ * @param walExecutor writes and syncs the WAL
+ * @param backgroundExecutor reads and writes checkpoints, and prepares and reclaims WAL segments
+ * @param random used only within {@link Storage#open}; seeded differently in each process
+ */
+public record StorageEnvironment(
+        DataDirectory directory,
+        WatermarkStore watermarkStore,
+        Executor walExecutor,
+        Executor backgroundExecutor,
+        LongSupplier nanoClock,
+        RandomGenerator random) {}

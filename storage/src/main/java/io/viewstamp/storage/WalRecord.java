@@ -1,0 +1,33 @@
+package io.viewstamp.storage;
+
+import io.viewstamp.storage.StoredGroup.Condition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One atomic write. {@link RecordCodec} defines its encoding. */
+@SuppressWarnings("ArrayRecordComponent")
+sealed interface WalRecord {
+    record Append(long groupId, byte @Nullable [] metadata, long firstOpNumber, List<byte[]> entries, long commitNumber)
+            implements WalRecord {}
+
+    /**
+     * Supersedes the group's earlier records.
+     *
+     * @param condition the verdict of the start that wrote this record; it holds until the group writes metadata
+     * @param checkpointFileName empty if {@code checkpointOpNumber} is 0
+     */
+    record Rewrite(
+            long groupId,
+            Condition condition,
+            byte[] metadata,
+            long checkpointOpNumber,
+            String checkpointFileName,
+            List<byte[]> entries,
+            long commitNumber)
+            implements WalRecord {}
+
+    record Deletion(long groupId) implements WalRecord {}
+
+    /** Deletes the key if {@code value} is null. */
+    record NodeRecord(String key, byte @Nullable [] value) implements WalRecord {}
+}

@@ -1,0 +1,199 @@
+package io.viewstamp.storage;
+
+import io.viewstamp.storage.WatermarkStore.Watermark;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of the WAL, with group commit. Any thread queues a record by reference. A task on the WAL executor encodes
+ * all that is queued, syncs it, and schedules itself again if more has arrived.
+ */
+final class WriteAheadLog implements Closeable {
+    /** Rewrites are requested once the WAL is this many times its live bytes, which bounds write amplification. */
+    private static final int SPACE_AMPLIFICATION = 3;
+
+    private final StorageOptions options;
+    private final StorageEnvironment environment;
+    private final StorageListener listener;
+    private final TaskRunner tasks;
+    private final long runNumber;
+    private final long runId;
+    private final SegmentPool pool;
+
+    // Written under queueLock.
+    private final Object queueLock = new Object();
+    private List<Write> queue = new ArrayList<>();
+    private long lastWriteSequence;
+    private volatile long pendingBytes;
+    private volatile boolean scheduled;
+
+    private volatile long syncStartNanos;
+
+    // WAL executor only.
+    private final FrameWriter writer;
+    private final LiveRecords liveRecords = new LiveRecords();
+    private boolean started;
+    private long encodedWriteSequence;
+    private long durableWriteSequence;
+
+    private record Write(
+            WalRecord record, long sizeBytes, @Nullable Runnable onDurable) {}
+
+    WriteAheadLog(
+            StorageOptions options,
+            StorageEnvironment environment,
+            StorageListener listener,
+            TaskRunner tasks,
+            long runNumber) {
+        this.options = options;
+        this.environment = environment;
+        this.listener = listener;
+        this.tasks = tasks;
+        this.runNumber = runNumber;
+        // Never 0, which is what an unused block holds.
+        runId = environment.random().nextLong() | 1;
+        pool = new SegmentPool(environment.directory(), tasks, runNumber, options.segmentSizeBytes());
+        writer = new FrameWriter(options, pool, runId, this::onFrameSynced);
+    }
+
+    /** Writes the initial records on the calling thread, and then replaces the previous run atomically. */
+    void startRun(List<WalRecord> records) throws IOException {
+        writer.openFirstSegment();
+        for (WalRecord record : records) {
+            writeRecord(record, RecordCodec.estimateSizeBytes(record));
+        }
+        writer.syncFrame();
+        createManifest().writeTo(environment.directory());
+        environment.watermarkStore().create(new Watermark(runNumber, runId, writer.getSyncedFrameSequence()));
+        started = true;
+    }
+
+    /** Queues a record and returns its write sequence. {@code onDurable} runs on the WAL executor. */
+    long submit(WalRecord record, @Nullable Runnable onDurable) {
+        Write write = new Write(record, RecordCodec.estimateSizeBytes(record), onDurable);
+        long writeSequence;
+        synchronized (queueLock) {
+            writeSequence = ++lastWriteSequence;
+            if (tasks.isStopped()) {
+                return writeSequence;
+            }
+            queue.add(write);
+            pendingBytes += write.sizeBytes;
+            if (scheduled) {
+                return writeSequence;
+            }
+            syncStartNanos = environment.nanoClock().getAsLong();
+            scheduled = true;
+        }
+        tasks.executeOnWal(this::writeBatch);
+        return writeSequence;
+    }
+
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    long getSyncAgeNanos() {
+        return scheduled ? Math.max(0, environment.nanoClock().getAsLong() - syncStartNanos) : 0;
+    }
+
+    private void writeBatch() throws IOException {
+        List<Write> batch;
+        synchronized (queueLock) {
+            batch = queue;
+            queue = new ArrayList<>();
+        }
+        long batchSizeBytes = 0;
+        for (Write write : batch) {
+            writeRecord(write.record, write.sizeBytes);
+            encodedWriteSequence++;
+            batchSizeBytes += write.sizeBytes;
+        }
+        long retentionLimitIndex = getRetentionLimitIndex();
+        for (WalRecord record : liveRecords.relocateNodeRecords(retentionLimitIndex, writer.getSegmentIndex())) {
+            writeRecord(record, 0);
+        }
+        writer.syncFrame();
+        if (tasks.isStopped()) {
+            return;
+        }
+        for (Write write : batch) {
+            if (write.onDurable != null) {
+                write.onDurable.run();
+            }
+        }
+        reclaimSegments();
+        liveRecords.requestRewrites(retentionLimitIndex, writer.getSegmentIndex(), listener::onRewriteRequested);
+        synchronized (queueLock) {
+            pendingBytes -= batchSizeBytes;
+            scheduled = !queue.isEmpty();
+            if (!scheduled) {
+                return;
+            }
+        }
+        tasks.executeOnWal(this::writeBatch);
+    }
+
+    private void writeRecord(WalRecord record, long sizeBytes) throws IOException {
+        writer.beginRecord();
+        liveRecords.addRecord(record, sizeBytes, writer.getSegmentIndex());
+        RecordCodec.encode(record, writer);
+    }
+
+    /** The watermark advances first: nothing may depend on a frame that a restart would truncate. */
+    private void onFrameSynced(long frameSequence) {
+        if (!started || !tasks.advanceWatermark(frameSequence)) {
+            return;
+        }
+        if (encodedWriteSequence > durableWriteSequence) {
+            durableWriteSequence = encodedWriteSequence;
+            listener.onDurable(durableWriteSequence);
+        }
+        syncStartNanos = environment.nanoClock().getAsLong();
+    }
+
+    /** Returns the index of the oldest segment that may stay pinned. */
+    private long getRetentionLimitIndex() {
+        long liveSegmentCount = Math.ceilDiv(liveRecords.getGroupSizeBytes(), options.segmentSizeBytes());
+        return writer.getSegmentIndex()
+                + 1
+                - Math.max(options.retainedSegmentCount(), SPACE_AMPLIFICATION * liveSegmentCount);
+    }
+
+    /** Called when every encoded record is durable. A segment is reused only once the manifest excludes it. */
+    private void reclaimSegments() {
+        long oldestNeededIndex = liveRecords.getOldestSegmentIndex();
+        if (oldestNeededIndex > writer.getOldestSegmentIndex()) {
+            List<Integer> segmentNumbers = writer.removeSegmentsBefore(oldestNeededIndex);
+            Manifest manifest = createManifest();
+            long activeCount = writer.getSegmentIndex() - oldestNeededIndex + 1;
+            int maxSpareCount = (int) Math.max(options.retainedSegmentCount(), activeCount);
+            tasks.executeInBackground(() -> {
+                manifest.writeTo(environment.directory());
+                pool.releaseSegments(segmentNumbers, maxSpareCount);
+            });
+        }
+        if (writer.isSpareNeeded()) {
+            pool.prepareSpare();
+        }
+    }
+
+    private Manifest createManifest() {
+        return new Manifest(
+                options.nodeName(),
+                runNumber,
+                runId,
+                options.blockSizeBytes(),
+                options.segmentSizeBytes(),
+                writer.getOldestFrameSequence(),
+                writer.getSyncedFrameSequence());
+    }
+
+    @Override
+    public void close() throws IOException {
+        writer.close();
+    }
+}
