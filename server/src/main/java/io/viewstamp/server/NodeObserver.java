@@ -1,0 +1,29 @@
+package io.viewstamp.server;
+
+import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.replication.ReplicaReport;
+
+/** A hook for metrics and invariant checks. Methods run on the node's event loops and must not block. */
+public interface NodeObserver {
+    NodeObserver NONE = new NodeObserver() {};
+
+    /** A replica is about to execute a committed command; repeated for the log that a restart replays. */
+    default void onCommandExecuted(long groupId, long opNumber, byte[] command) {}
+
+    default void onProtocolEvent(long groupId, ProtocolEvent event) {}
+
+    /** A replica started, or its epoch, view, status or serving flag changed. */
+    default void onReplicaChanged(long groupId, ReplicaReport report) {}
+
+    /** A replica or its service threw, which is a bug. The node rebuilds that replica from its durable state. */
+    default void onReplicaFailed(long groupId, Throwable cause) {}
+
+    /** The node closed its connections and reopens itself once the disk is writable. */
+    default void onStorageFailed(Throwable cause) {}
+
+    /** The node's own code threw outside a replica, which is a bug. The node reopens itself from disk. */
+    default void onInternalError(Throwable cause) {}
+
+    /** The node has loaded its state and accepts connections; repeated after each storage failure. */
+    default void onOpened() {}
+}

@@ -1,0 +1,41 @@
+package io.viewstamp.server;
+
+import io.viewstamp.statemachine.NamespaceOptions;
+
+/**
+ * The sizes and thresholds of a node.
+ *
+ * @param minCheckpointLogBytes a replica takes a checkpoint when its log exceeds both this and its state's size
+ * @param maxConcurrentCheckpoints per replica loop
+ * @param bulkBytesPerSecond the rate limit of state transfer, per receiving node
+ * @param maxPeerQueueBytes buffered messages per peer connection, beyond which messages are dropped
+ * @param maxOpenRequests per replica loop; a request counts once more for each 2 KiB of its size
+ * @param maxParkMillis how long a request waits for a local replica that is between primaries
+ */
+public record NodeOptions(
+        NamespaceOptions namespace,
+        long minCheckpointLogBytes,
+        int maxConcurrentCheckpoints,
+        long bulkBytesPerSecond,
+        int maxPeerQueueBytes,
+        int maxOpenRequests,
+        long maxParkMillis) {
+
+    public static final NodeOptions DEFAULT = new NodeOptions(
+            NamespaceOptions.DEFAULT, 1024 * 1024, 1, 200L * 1024 * 1024, 32 * 1024 * 1024, 32_768, 500);
+
+    public NodeOptions {
+        requirePositive("minCheckpointLogBytes", minCheckpointLogBytes);
+        requirePositive("maxConcurrentCheckpoints", maxConcurrentCheckpoints);
+        requirePositive("bulkBytesPerSecond", bulkBytesPerSecond);
+        requirePositive("maxPeerQueueBytes", maxPeerQueueBytes);
+        requirePositive("maxOpenRequests", maxOpenRequests);
+        requirePositive("maxParkMillis", maxParkMillis);
+    }
+
+    private static void requirePositive(String name, long value) {
+        if (value <= 0) {
+            throw new IllegalArgumentException(name + "=" + value + " must be positive");
+        }
+    }
+}

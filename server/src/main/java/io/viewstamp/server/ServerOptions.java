@@ -1,0 +1,132 @@
+package io.viewstamp.server;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a production {@link Server}; see {@link #createBuilder}.
+ *
+ * @param listenAddress HOST:PORT
+ * @param runtimeDirectory holds the sync watermark; null selects a directory on tmpfs, if the system has one
+ * @param trustDisk treats an intact disk as current after a reboot
+ * @param exitHandler receives the reason when the server cannot continue, after the server has stopped
+ */
+public record ServerOptions(
+        NodeIdentity identity,
+        String listenAddress,
+        Path dataDirectory,
+        @Nullable Path runtimeDirectory,
+        boolean trustDisk,
+        int eventLoopCount,
+        NodeOptions node,
+        NodeObserver observer,
+        Consumer<String> exitHandler) {
+
+    public static final int MAX_EVENT_LOOP_COUNT = 64;
+
+    public ServerOptions {
+        if (eventLoopCount < 1 || eventLoopCount > MAX_EVENT_LOOP_COUNT) {
+            throw new IllegalArgumentException(
+                    "eventLoopCount=" + eventLoopCount + " must be between 1 and " + MAX_EVENT_LOOP_COUNT);
+        }
+    }
+
+    public static Builder createBuilder(String name, String listenAddress, Path dataDirectory) {
+        return new Builder(name, listenAddress, dataDirectory);
+    }
+
+    /** Leaves a quarter of the cores to the WAL, checkpoints and the garbage collector. */
+    public static int getDefaultEventLoopCount() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8);
+    }
+
+    /** Collects the optional settings. */
+    public static final class Builder {
+        private final String name;
+        private final String listenAddress;
+        private final Path dataDirectory;
+        private String advertisedAddress;
+        private List<String> seeds = List.of();
+        private String zone = "";
+        private Duration replacementTimeout = Duration.ofSeconds(30);
+        private @Nullable Path runtimeDirectory;
+        private boolean trustDisk;
+        private int eventLoopCount = getDefaultEventLoopCount();
+        private NodeOptions node = NodeOptions.DEFAULT;
+        private NodeObserver observer = NodeObserver.NONE;
+        private Consumer<String> exitHandler = _ -> System.exit(1);
+
+        private Builder(String name, String listenAddress, Path dataDirectory) {
+            this.name = name;
+            this.listenAddress = listenAddress;
+            this.dataDirectory = dataDirectory;
+            this.advertisedAddress = listenAddress;
+        }
+
+        public Builder setAdvertisedAddress(String advertisedAddress) {
+            this.advertisedAddress = advertisedAddress;
+            return this;
+        }
+
+        public Builder setSeeds(List<String> seeds) {
+            this.seeds = seeds;
+            return this;
+        }
+
+        public Builder setZone(String zone) {
+            this.zone = zone;
+            return this;
+        }
+
+        public Builder setReplacementTimeout(Duration replacementTimeout) {
+            this.replacementTimeout = replacementTimeout;
+            return this;
+        }
+
+        public Builder setRuntimeDirectory(@Nullable Path runtimeDirectory) {
+            this.runtimeDirectory = runtimeDirectory;
+            return this;
+        }
+
+        public Builder setTrustDisk(boolean trustDisk) {
+            this.trustDisk = trustDisk;
+            return this;
+        }
+
+        public Builder setEventLoopCount(int eventLoopCount) {
+            this.eventLoopCount = eventLoopCount;
+            return this;
+        }
+
+        public Builder setNodeOptions(NodeOptions node) {
+            this.node = node;
+            return this;
+        }
+
+        public Builder setObserver(NodeObserver observer) {
+            this.observer = observer;
+            return this;
+        }
+
+        public Builder setExitHandler(Consumer<String> exitHandler) {
+            this.exitHandler = exitHandler;
+            return this;
+        }
+
+        public ServerOptions build() {
+            return new ServerOptions(
+                    new NodeIdentity(name, advertisedAddress, zone, List.copyOf(seeds), replacementTimeout),
+                    listenAddress,
+                    dataDirectory,
+                    runtimeDirectory,
+                    trustDisk,
+                    eventLoopCount,
+                    node,
+                    observer,
+                    exitHandler);
+        }
+    }
+}

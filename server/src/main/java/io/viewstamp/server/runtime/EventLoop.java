@@ -1,0 +1,14 @@
+package io.viewstamp.server.runtime;
+
+import java.util.concurrent.Executor;
+
+/** Runs tasks one at a time. Tasks that one thread submits run in submission order, never within the call. */
+public interface EventLoop extends Executor {
+    /** Runs {@code task} on this loop after the delay. May be called from any thread. */
+    void schedule(long delayNanos, Runnable task);
+
+    /** Runs {@code task} after the network events and tasks that are ready now. Called on this loop only. */
+    default void executeAfterIteration(Runnable task) {
+        execute(task);
+    }
+}

@@ -1,0 +1,27 @@
+package io.viewstamp.server.runtime;
+
+import java.io.IOException;
+import java.util.function.Function;
+
+/** Accepts and opens connections. */
+public interface Network {
+    /**
+     * Starts to accept connections on the node's port. Called on the control loop.
+     *
+     * @param handlerFactory creates the handler of an accepted connection; called on the replica loop that the
+     *     runtime has chosen for that connection, with that loop as its argument
+     */
+    Listener listen(Function<EventLoop, ConnectionHandler> handlerFactory) throws IOException;
+
+    /**
+     * Resolves {@code address} (HOST:PORT) without blocking {@code loop}, and connects. Called on {@code loop}. The
+     * handler receives {@link ConnectionHandler#onOpen} or {@link ConnectionHandler#onClosed} within a bounded time.
+     */
+    void connect(EventLoop loop, String address, ConnectionHandler handler);
+
+    /** An open port. */
+    interface Listener {
+        /** Refuses further connections, and leaves the accepted ones open. Called on the control loop. */
+        void close();
+    }
+}

@@ -1,0 +1,29 @@
+package io.viewstamp.server.runtime;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The clocks, threads, network and disk of one node process. May be called from any of that node's threads. */
+public interface NodeRuntime {
+    long getNanoTime();
+
+    long getWallClockMicros();
+
+    /** Returns a new source for use by one thread, seeded differently on each call and in each process. */
+    RandomGenerator createRandom();
+
+    /** Returns the loop for heartbeats, gossip and administration. It is none of the replica loops. */
+    EventLoop getControlLoop();
+
+    /** Returns the loops for replicas and client connections; at least one. */
+    List<EventLoop> getReplicaLoops();
+
+    Network getNetwork();
+
+    /** Returns the executor for blocking file operations. Its tasks may run in parallel and in any order. */
+    Executor getBlockingExecutor();
+
+    /** Ends the process because it cannot continue; {@code message} tells the operator why. */
+    void exitProcess(String message);
+}
