@@ -1,0 +1,159 @@
+package io.viewstamp.simulator.disk;
+
+import io.viewstamp.storage.DataDirectory;
+import io.viewstamp.storage.DataFile;
+import io.viewstamp.storage.StorageRefusedException;
+import io.viewstamp.storage.WatermarkStore;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One process's access to a {@link SimulatedDisk}. After the process has ended, every operation throws. */
+public final class Mount implements DataDirectory, WatermarkStore {
+    private final SimulatedDisk disk;
+    private boolean valid = true;
+    private boolean locked;
+
+    Mount(SimulatedDisk disk) {
+        this.disk = disk;
+    }
+
+    void invalidate() {
+        valid = false;
+    }
+
+    private SimulatedDisk getDisk() {
+        if (!valid) {
+            throw new SimulatedCrash();
+        }
+        return disk;
+    }
+
+    @Override
+    public Closeable lock() throws IOException {
+        if (locked) {
+            throw new StorageRefusedException(this + " is already open");
+        }
+        locked = true;
+        return () -> locked = false;
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return getDisk().listFiles();
+    }
+
+    @Override
+    public DataFile openForReading(String name) throws IOException {
+        return new OpenFile(getDisk().getFile(name));
+    }
+
+    @Override
+    public DataFile openForWriting(String name) throws IOException {
+        return new OpenFile(getDisk().getOrCreateFile(name));
+    }
+
+    @Override
+    public DataFile openForBlockWriting(String name) throws IOException {
+        return openForWriting(name);
+    }
+
+    @Override
+    public void rename(String source, String target) throws IOException {
+        Inode inode = getDisk().getFile(source);
+        disk.changeDirectory(directory -> {
+            directory.remove(source);
+            directory.put(target, inode);
+        });
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        getDisk().changeDirectory(directory -> directory.remove(name));
+    }
+
+    @Override
+    public void preserveDamaged(String name) throws IOException {
+        getDisk().checkFaults();
+        disk.addDamagedFile(name);
+    }
+
+    @Override
+    public void sync() throws IOException {
+        getDisk().checkFaults();
+        disk.syncDirectory();
+    }
+
+    @Override
+    public @Nullable Watermark read() {
+        return getDisk().getWatermark();
+    }
+
+    @Override
+    public void create(Watermark watermark) {
+        getDisk().setWatermark(watermark);
+    }
+
+    @Override
+    public void advance(long frameSequence) {
+        Watermark previous = Objects.requireNonNull(read());
+        disk.setWatermark(new Watermark(previous.runNumber(), previous.runId(), frameSequence));
+    }
+
+    @Override
+    public void delete() {
+        getDisk().setWatermark(null);
+    }
+
+    @Override
+    public String toString() {
+        return "simulated data directory";
+    }
+
+    private final class OpenFile implements DataFile {
+        private final Inode inode;
+
+        OpenFile(Inode inode) {
+            this.inode = inode;
+        }
+
+        @Override
+        public long getSizeBytes() {
+            return inode.getSizeBytes();
+        }
+
+        @Override
+        public void read(long position, byte[] target, int offset, int length) throws IOException {
+            if (position + length > inode.getSizeBytes()) {
+                throw new EOFException("position=" + (position + length) + " exceeds size=" + inode.getSizeBytes());
+            }
+            inode.read((int) position, target, offset, length);
+        }
+
+        @Override
+        public void write(long position, byte[] source, int offset, int length) throws IOException {
+            getDisk().checkFaults();
+            if (disk.isFull() && position + length > inode.getSizeBytes()) {
+                throw new IOException("No space left on device");
+            }
+            inode.write((int) position, source, offset, length);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            try {
+                getDisk().checkFaults();
+            } catch (IOException e) {
+                inode.failSync();
+                throw e;
+            }
+            inode.sync();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
