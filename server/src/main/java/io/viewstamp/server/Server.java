@@ -7,6 +7,7 @@ public final class Server implements AutoCloseable {
     private Server() {}
 
     /** Returns once the node accepts connections. */
+    @SuppressWarnings("DoNotCallSuggester")
     public static Server start(ServerOptions options) throws IOException {
         throw new IOException("node " + options.identity().name() + " cannot start: the node is not implemented");
     }
