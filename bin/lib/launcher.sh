@@ -1,0 +1,134 @@
+# Builds a module when its sources have changed, and starts a JVM on it. Expects $root, the checkout.
+#
+#   .build/work/           a copy of the sources in which Maven runs. The checkout's target/ directories
+#                          stay untouched: classes compiled without analysis must not satisfy bin/test.
+#   .build/HASH/MODULE/    the jars of a module and its dependencies. Never modified once published.
+#   .build/HASH/lock       share-locked by every JVM that runs from HASH, which prevents its removal.
+#
+# HASH covers file contents, not timestamps, so a copied checkout stays up to date.
+
+source "$root/bin/lib/jdk.sh"
+
+readonly build_root=$root/.build
+
+# Prints "SHA1  PATH" for each build input below the directory $1, in comm's order.
+list_inputs() (
+  cd "$1"
+  shopt -s nullglob
+  find pom.xml mvnw .mvn ./*/pom.xml ./*/src/main -type f -exec sha1sum {} + 2>/dev/null | LC_ALL=C sort
+  exit 0
+)
+
+# Copies only changed files, so that Maven compiles incrementally.
+update_work_directory() {
+  local work=$build_root/work old_inputs path
+  mkdir -p "$work"
+  old_inputs=$(list_inputs "$work" || true)
+  LC_ALL=C comm -23 <(echo "$old_inputs") <(echo "$inputs") | cut -c43- | while IFS= read -r path; do
+    [[ -n $path ]] || continue
+    rm -f "$work/$path"
+    # Maven keeps the output of a deleted resource or schema.
+    [[ -e $root/$path || $path != ./*/src/* ]] || rm -rf "$work/${path%%/src/*}/target"
+  done
+  LC_ALL=C comm -13 <(echo "$old_inputs") <(echo "$inputs") | cut -c43- |
+    (cd "$root" && xargs -r -d '\n' cp --parents -t "$work")
+}
+
+publish_module() {
+  local module=$1 staging=$build_directory/$1.tmp target=$build_root/work/$1/target index=100 jar dependencies
+  [[ ! -d $build_directory/$module ]] || return 0
+  IFS=: read -r -a dependencies <"$target/runtime-classpath" || true
+  rm -rf "$staging"
+  mkdir -p "$staging"
+  # The numeric prefix preserves Maven's class path order.
+  for jar in "$target"/viewstamp-"$module"-*.jar "${dependencies[@]}"; do
+    cp "$jar" "$staging/$((index++))-${jar##*/}"
+  done
+  cp "$build_root"/work/cli/src/main/resources/jvm/*.options "$build_directory/"
+  mv "$staging" "$build_directory/$module"
+}
+
+remove_unused_builds() {
+  local lock
+  for lock in "$build_root"/*/lock; do
+    [[ $lock == "$build_directory/lock" ]] || flock --nonblock --exclusive "$lock" rm -rf "${lock%/lock}" || true
+  done
+}
+
+is_built() {
+  local module
+  for module; do
+    [[ -d $build_directory/$module ]] || return 1
+  done
+}
+
+# Holds a shared lock on descriptor 8, which the JVM inherits.
+lock_build_directory() {
+  [[ -e $build_directory/lock ]] || return 1
+  exec 8<"$build_directory/lock"
+  flock --shared 8
+}
+
+build_modules() {
+  local module IFS=,
+  is_built "$@" && return 0
+  echo "viewstamp: building $*"
+  update_work_directory
+  if ! (cd "$build_root/work" &&
+    MAVEN_OPTS="-XX:TieredStopAtLevel=1 --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
+      sh ./mvnw --batch-mode --quiet -Pquick --projects "$*" --also-make package dependency:build-classpath \
+      -DincludeScope=runtime -Dmdep.outputFile=target/runtime-classpath 8<&- 9>&-); then
+    echo "viewstamp: the build failed"
+    exit 2
+  fi
+  mkdir -p "$build_directory"
+  touch "$build_directory/lock"
+  unset IFS
+  for module; do
+    publish_module "$module"
+  done
+  remove_unused_builds
+}
+
+# Sets build_directory to a current build of the modules in the arguments.
+require_modules() {
+  local hash
+  require_jdk
+  inputs=$(list_inputs "$root")
+  hash=$(sha1sum <<<"$inputs")
+  build_directory=$build_root/${hash:0:12}
+  lock_build_directory && is_built "$@" && return 0
+
+  mkdir -p "$build_root"
+  exec 9>"$build_root/build.lock"
+  flock --exclusive 9
+  build_modules "$@" >&2 </dev/null
+  lock_build_directory
+  exec 9>&-
+}
+
+# Sets class_path to the jars of the module $1.
+load_class_path() {
+  local jars=("$build_directory/$1"/*.jar) IFS=:
+  class_path="${jars[*]}"
+}
+
+# exec_java PROFILE MODULE [JVM_OPTION...] MAIN_CLASS [ARGUMENT...]
+# PROFILE names a file of JVM options. Options in VIEWSTAMP_JAVA_OPTIONS override them.
+exec_java() {
+  local profile=$1 user_options
+  load_class_path "$2"
+  shift 2
+  read -r -a user_options <<<"${VIEWSTAMP_JAVA_OPTIONS:-}"
+  exec "$JAVA_HOME/bin/java" "@$build_directory/common.options" "@$build_directory/$profile.options" \
+    "${user_options[@]}" -cp "$class_path" "$@"
+}
+
+# exec_testkit PROFILE MAIN_CLASS [ARGUMENT...]
+exec_testkit() {
+  local profile=$1
+  shift
+  require_modules cli testkit
+  load_class_path cli
+  exec_java "$profile" testkit "-Dviewstamp.node.classpath=$class_path" "$@"
+}

@@ -1,0 +1,52 @@
+package io.viewstamp.cli.process;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/** Bindings of C library functions. */
+final class Libc {
+    private static final int PR_SET_CHILD_SUBREAPER = 36;
+    private static final int WNOHANG = 1;
+
+    private static final MethodHandle KILL = link("kill", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+    private static final MethodHandle WAITPID =
+            link("waitpid", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle PRCTL =
+            link("prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), Linker.Option.firstVariadicArg(1));
+
+    private Libc() {}
+
+    static boolean kill(int pid, int signalNumber) {
+        return call(KILL, pid, signalNumber) == 0;
+    }
+
+    /** Makes this process, instead of init, the new parent of its orphaned descendants. */
+    static boolean becomeSubreaper() {
+        return call(PRCTL, PR_SET_CHILD_SUBREAPER, 1L) == 0;
+    }
+
+    /** Removes the child from the process table if it has exited. */
+    static void reapChild(long pid) {
+        call(WAITPID, Math.toIntExact(pid), MemorySegment.NULL, WNOHANG);
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+    }
+
+    private static int call(MethodHandle function, Object... arguments) {
+        try {
+            return (int) function.invokeWithArguments(arguments);
+        } catch (Throwable e) {
+            throw new IllegalStateException("native call " + function + " failed", e);
+        }
+    }
+}
