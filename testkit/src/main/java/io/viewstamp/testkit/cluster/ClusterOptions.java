@@ -1,0 +1,111 @@
+package io.viewstamp.testkit.cluster;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Settings of a {@link LocalCluster}. Must not be modified after the cluster has started. */
+public final class ClusterOptions {
+    final int nodeCount;
+    int zoneCount = 3;
+    int eventLoopCount = 1;
+    int heapMegabytes = 512;
+    final List<String> jvmOptions = new ArrayList<>();
+    final List<String> serverArguments = new ArrayList<>();
+
+    @Nullable
+    IntFunction<String> cpuListByNodeIndex;
+
+    boolean proxied;
+    boolean initialize = true;
+    Path dataParentDirectory = Path.of("/var/tmp");
+
+    @Nullable
+    Path logDirectory;
+
+    Duration timeout = Duration.ofMinutes(2);
+
+    public ClusterOptions(int nodeCount) {
+        this.nodeCount = checkPositive("nodeCount", nodeCount);
+    }
+
+    /** Nodes are assigned to the zones z1, z2, ... in turn. The default is 3. */
+    public ClusterOptions setZoneCount(int count) {
+        zoneCount = checkPositive("zoneCount", count);
+        return this;
+    }
+
+    /** Per node. The default is 1. */
+    public ClusterOptions setEventLoopCount(int count) {
+        eventLoopCount = checkPositive("eventLoopCount", count);
+        return this;
+    }
+
+    /** The maximum per node. The default is 512. */
+    public ClusterOptions setHeapMegabytes(int megabytes) {
+        heapMegabytes = checkPositive("heapMegabytes", megabytes);
+        return this;
+    }
+
+    /** In each option, {@code {node}} is replaced by the node's name. */
+    public ClusterOptions addJvmOptions(String... options) {
+        jvmOptions.addAll(List.of(options));
+        return this;
+    }
+
+    /** Further arguments of {@code viewstamp server}. In each, {@code {node}} is replaced by the node's name. */
+    public ClusterOptions addServerArguments(String... arguments) {
+        serverArguments.addAll(List.of(arguments));
+        return this;
+    }
+
+    public ClusterOptions setReplacementTimeout(Duration replacementTimeout) {
+        return addServerArguments("--replacement-timeout", replacementTimeout.toMillis() + "ms");
+    }
+
+    /** Pins each node, by its zero-based index, to a CPU list in taskset's syntax, such as "0-3". */
+    public ClusterOptions setCpuLists(IntFunction<String> cpuLists) {
+        cpuListByNodeIndex = cpuLists;
+        return this;
+    }
+
+    /** Makes the nodes advertise addresses of {@link LocalCluster#getProxy()}. */
+    public ClusterOptions setProxied(boolean enabled) {
+        proxied = enabled;
+        return this;
+    }
+
+    /** With false, the cluster starts without {@code init}. */
+    public ClusterOptions setInitialize(boolean enabled) {
+        initialize = enabled;
+        return this;
+    }
+
+    /** Selects the disk. The default is /var/tmp, because /tmp is often a tmpfs on which syncs are free. */
+    public ClusterOptions setDataParentDirectory(Path directory) {
+        dataParentDirectory = directory;
+        return this;
+    }
+
+    /** Keeps the nodes' logs in this directory. By default they are deleted with the cluster. */
+    public ClusterOptions setLogDirectory(Path directory) {
+        logDirectory = directory;
+        return this;
+    }
+
+    /** Limits each wait for a node or an administrative request. The default is 2 minutes. */
+    public ClusterOptions setTimeout(Duration newTimeout) {
+        timeout = newTimeout;
+        return this;
+    }
+
+    private static int checkPositive(String name, int value) {
+        if (value < 1) {
+            throw new IllegalArgumentException(name + "=" + value + " must be positive");
+        }
+        return value;
+    }
+}
