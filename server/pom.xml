@@ -42,4 +42,18 @@
       <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -9,6 +9,14 @@ import java.util.function.Consumer;
 
 /** Membership, placement and administration of one node. Every method runs on the control event loop. */
 public interface ControlPlane {
+    /** Set in the group id of a catalog, and in no namespace's. */
+    long CATALOG_GROUP_FLAG = 1L << 62;
+
+    /** Returns true for a group that accepts requests from nodes only. */
+    static boolean isCatalogGroup(long groupId) {
+        return (groupId & CATALOG_GROUP_FLAG) != 0;
+    }
+
     /**
      * The first call; the node accepts connections afterwards.
      *
