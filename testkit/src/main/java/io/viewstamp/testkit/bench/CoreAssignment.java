@@ -1,0 +1,53 @@
+package io.viewstamp.testkit.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Splits the machine's cores between servers and generators. Both lists are empty if nothing is pinned. */
+record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCores) {
+    private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
+
+    /** Gives the servers {@code serverCoreCount} cores, or at most half of {@code cores} on a smaller machine. */
+    static CoreAssignment assignCores(List<Integer> cores, int nodeCount, int serverCoreCount) {
+        int coresPerNode = Math.min(serverCoreCount, cores.size() / 2) / nodeCount;
+        if (coresPerNode == 0) {
+            return new CoreAssignment(List.of(), List.of());
+        }
+        return new CoreAssignment(
+                IntStream.range(0, nodeCount)
+                        .mapToObj(node -> cores.subList(node * coresPerNode, (node + 1) * coresPerNode))
+                        .toList(),
+                cores.subList(nodeCount * coresPerNode, cores.size()));
+    }
+
+    static List<Integer> listAllowedCores() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
+                .flatMap(line -> parseCpuList(
+                        line.substring(ALLOWED_CORES_FIELD.length()).strip())
+                        .stream())
+                .toList();
+    }
+
+    static List<Integer> parseCpuList(String cpuList) {
+        return Arrays.stream(cpuList.split(",", -1))
+                .map(range -> range.split("-", -1))
+                .flatMap(ends -> IntStream.rangeClosed(
+                                Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                        .boxed())
+                .toList();
+    }
+
+    int countServerCores() {
+        return coresByNode.stream().mapToInt(List::size).sum();
+    }
+
+    String formatGeneratorCores() {
+        return generatorCores.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+}

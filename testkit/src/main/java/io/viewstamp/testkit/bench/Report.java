@@ -1,0 +1,78 @@
+package io.viewstamp.testkit.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.viewstamp.testkit.checker.CheckResult;
+import io.viewstamp.testkit.load.LatencyDistribution;
+import io.viewstamp.testkit.load.WindowStatistics;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** The named figures of a run, printed as one JSON object or as a table. */
+public final class Report {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    /** JSON has no infinity. This number is valid JSON, and parsers read it as infinity. */
+    private static final BigDecimal INFINITY = new BigDecimal("1e999");
+
+    private final ObjectNode fields = MAPPER.createObjectNode();
+
+    public Report addField(String name, Object value) {
+        fields.set(name, MAPPER.valueToTree(value));
+        return this;
+    }
+
+    /** Rounds to three decimals. NaN, which means no samples, becomes null. */
+    public Report addDecimal(String name, double value) {
+        if (Double.isNaN(value)) {
+            fields.putNull(name);
+        } else if (Double.isInfinite(value)) {
+            fields.put(name, INFINITY);
+        } else {
+            fields.put(
+                    name,
+                    BigDecimal.valueOf(value).setScale(3, RoundingMode.HALF_UP).doubleValue());
+        }
+        return this;
+    }
+
+    public Report addVerdict(CheckResult verdict) {
+        return addField("violation_count", verdict.violationCount())
+                .addField("checked_operation_count", verdict.operationCount());
+    }
+
+    public Report addWindow(WindowStatistics window) {
+        return addField("offered_ops_per_s", Math.round(window.getOfferedOpsPerSecond()))
+                .addField("achieved_ops_per_s", Math.round(window.getAchievedOpsPerSecond()))
+                .addField("failed_count", window.getFailedCount())
+                .addField("errors", window.getErrorCounts())
+                .addLatencies("read", window.getReads())
+                .addLatencies("write", window.getWrites());
+    }
+
+    public Report addLatencies(String prefix, LatencyDistribution latencies) {
+        return addField(prefix + "_count", latencies.getCount())
+                .addDecimal(prefix + "_p50_ms", latencies.getPercentileMillis(50))
+                .addDecimal(prefix + "_p99_ms", latencies.getPercentileMillis(99))
+                .addDecimal(prefix + "_p999_ms", latencies.getPercentileMillis(99.9))
+                .addDecimal(prefix + "_max_ms", latencies.getPercentileMillis(100));
+    }
+
+    public void print(PrintWriter output, boolean json) {
+        if (json) {
+            output.println(fields);
+        } else {
+            fields.properties()
+                    .forEach(field -> output.printf("%-30s %s%n", field.getKey(), formatValue(field.getValue())));
+        }
+        output.flush();
+    }
+
+    private static String formatValue(JsonNode value) {
+        if (value.isNumber() && Double.isInfinite(value.doubleValue())) {
+            return "infinite";
+        }
+        return value.isTextual() ? value.asText() : value.toString();
+    }
+}

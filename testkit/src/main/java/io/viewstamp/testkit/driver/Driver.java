@@ -1,0 +1,47 @@
+package io.viewstamp.testkit.driver;
+
+import io.netty.channel.EventLoop;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** One system under test. */
+public interface Driver {
+    /** Throws {@link IllegalArgumentException} if no driver has the name {@code system}. */
+    static Driver forSystem(String system) {
+        return switch (system) {
+            case ViewstampDriver.NAME -> new ViewstampDriver();
+            default -> throw new IllegalArgumentException("system=" + system + " has no driver; available: viewstamp");
+        };
+    }
+
+    /** Starts server processes on loopback addresses, and returns when they serve. */
+    Cluster startCluster(Layout layout);
+
+    DriverAdmin openAdmin(List<String> endpoints);
+
+    /** Creates one worker's client, with its own connections. */
+    DriverClient openClient(List<String> endpoints, EventLoop loop, Duration timeout);
+
+    /**
+     * The servers to start.
+     *
+     * @param coresByNode the cores to pin each node to; empty for no pinning
+     * @param jvmOptions extra options for servers that run in a JVM
+     */
+    record Layout(int nodeCount, List<List<Integer>> coresByNode, List<String> jvmOptions, Path logDirectory) {}
+
+    /** Server processes that {@link #close} ends. */
+    interface Cluster extends AutoCloseable {
+        List<String> getEndpoints();
+
+        /** Returns the CPU time of all running servers. */
+        Duration getCpuTime();
+
+        /** Describes each server that has exited. */
+        List<String> getUnexpectedExits();
+
+        @Override
+        void close();
+    }
+}

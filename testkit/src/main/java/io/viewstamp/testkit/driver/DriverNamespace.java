@@ -1,0 +1,59 @@
+package io.viewstamp.testkit.driver;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One client's linearizable operations on one namespace. */
+public interface DriverNamespace {
+    /**
+     * The state of one key after an operation.
+     *
+     * @param value set only by a read of an existing key
+     */
+    record Answer(long revision, boolean changed, @Nullable ByteString value, long modRevision) {
+        public static Answer written(long revision) {
+            return new Answer(revision, true, null, revision);
+        }
+    }
+
+    record Item(String key, Answer answer) {}
+
+    interface WatchListener {
+        /** {@code value} is null for a deletion. */
+        void onEvent(String key, @Nullable ByteString value, long revision);
+
+        void onProgress(long revision);
+
+        /** The watch has ended. */
+        void onError(Throwable error);
+    }
+
+    interface Watch {
+        void requestProgress();
+    }
+
+    /** Returns whether pipelined writes take effect in call order. The checker then verifies it. */
+    boolean preservesWriteOrder();
+
+    CompletableFuture<Answer> get(String key);
+
+    CompletableFuture<Answer> put(String key, ByteString value);
+
+    CompletableFuture<Answer> compareAndSet(String key, ByteString value, long expectedRevision);
+
+    CompletableFuture<Answer> putFenced(String key, ByteString value, String election, long token);
+
+    /** Writes up to 128 keys at one revision. */
+    CompletableFuture<Answer> putAll(Map<String, ByteString> values);
+
+    /** Reads some of the keys that follow {@code afterKey}, in order. An empty list means that there are none. */
+    CompletableFuture<List<Item>> scanAfter(String afterKey);
+
+    CompletableFuture<Watch> watchPrefix(String prefix, long startRevision, WatchListener listener);
+
+    CompletableFuture<DriverSession> openSession(Duration ttl);
+}

@@ -1,0 +1,103 @@
+package io.viewstamp.testkit.driver;
+
+import io.netty.channel.EventLoop;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Viewstamp through its Java client. */
+final class ViewstampDriver implements Driver {
+    static final String NAME = "viewstamp";
+
+    private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
+    private static final int HEAP_MEGABYTES_PER_LOOP = 1024;
+
+    @Override
+    public Cluster startCluster(Layout layout) {
+        List<List<Integer>> cores = layout.coresByNode();
+        int loopCount = cores.isEmpty() ? 1 : cores.getFirst().size();
+        ClusterOptions options = new ClusterOptions(layout.nodeCount())
+                .setEventLoopCount(loopCount)
+                .setHeapMegabytes(HEAP_MEGABYTES_PER_LOOP * loopCount)
+                .setLogDirectory(layout.logDirectory())
+                .addJvmOptions(layout.jvmOptions().toArray(String[]::new));
+        if (!cores.isEmpty()) {
+            options.setCpuLists(
+                    node -> cores.get(node).stream().map(String::valueOf).collect(Collectors.joining(",")));
+        }
+        return new ClusterAdapter(LocalCluster.start(options));
+    }
+
+    @Override
+    public DriverAdmin openAdmin(List<String> endpoints) {
+        return new AdminAdapter(ViewstampClient.builder()
+                .endpoints(endpoints)
+                .timeout(ADMIN_TIMEOUT)
+                .build());
+    }
+
+    @Override
+    public DriverClient openClient(List<String> endpoints, EventLoop loop, Duration timeout) {
+        return new ViewstampDriverClient(ViewstampClient.builder()
+                .endpoints(endpoints)
+                .timeout(timeout)
+                .eventLoopGroup(loop)
+                .directExecutor()
+                .build());
+    }
+
+    private record ClusterAdapter(LocalCluster cluster) implements Cluster {
+        @Override
+        public List<String> getEndpoints() {
+            return cluster.getEndpoints();
+        }
+
+        @Override
+        public Duration getCpuTime() {
+            return cluster.getNodes().stream()
+                    .filter(LocalNode::isRunning)
+                    .map(LocalNode::getCpuTime)
+                    .reduce(Duration.ZERO, Duration::plus);
+        }
+
+        @Override
+        public List<String> getUnexpectedExits() {
+            return cluster.getUnexpectedExits();
+        }
+
+        @Override
+        public void close() {
+            cluster.close();
+        }
+    }
+
+    private record AdminAdapter(ViewstampClient client) implements DriverAdmin {
+        @Override
+        public void createNamespace(String name, int replicaCount) {
+            client.getAdmin().createNamespace(name, replicaCount);
+        }
+
+        @Override
+        public void deleteNamespace(String name) {
+            client.getAdmin().deleteNamespace(name);
+        }
+
+        @Override
+        public Map<String, GroupPosition> getGroupPositions() {
+            return client.getAdmin().getStatus().getNamespacesList().stream()
+                    .collect(Collectors.toMap(
+                            NamespaceStatus::getName, group -> new GroupPosition(group.getEpoch(), group.getView())));
+        }
+
+        @Override
+        public void close() {
+            client.close();
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.viewstamp.testkit.driver;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.Entry;
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.Operation;
+import io.viewstamp.client.RawNamespace;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.Transaction;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.client.WatchEvent;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the load generator's operations through the public Java client. */
+final class ViewstampDriverNamespace implements DriverNamespace {
+    private static final int SCAN_PAGE_KEYS = 1000;
+
+    private final Namespace namespace;
+    private final RawNamespace raw;
+
+    ViewstampDriverNamespace(Namespace namespace) {
+        this.namespace = namespace;
+        raw = namespace.getRaw();
+    }
+
+    @Override
+    public boolean preservesWriteOrder() {
+        return true;
+    }
+
+    /** Uses the protocol-level call, because the checker needs the namespace's revision. */
+    @Override
+    public CompletableFuture<Answer> get(String key) {
+        RangeRequest range =
+                RangeRequest.newBuilder().setKey(ByteString.copyFromUtf8(key)).build();
+        return raw.call(Request.newBuilder().setRange(range).build()).thenApply(ViewstampDriverNamespace::toAnswer);
+    }
+
+    private static Answer toAnswer(Response response) {
+        RangeResponse range = response.getRange();
+        if (range.getKeyValuesCount() == 0) {
+            return new Answer(range.getRevision(), false, null, 0);
+        }
+        KeyValue keyValue = range.getKeyValues(0);
+        return new Answer(range.getRevision(), false, keyValue.getValue(), keyValue.getModRevision());
+    }
+
+    @Override
+    public CompletableFuture<Answer> put(String key, ByteString value) {
+        return namespace.putAsync(ByteString.copyFromUtf8(key), value).thenApply(Answer::written);
+    }
+
+    @Override
+    public CompletableFuture<Answer> compareAndSet(String key, ByteString value, long expectedRevision) {
+        return namespace
+                .compareAndSetAsync(ByteString.copyFromUtf8(key), value, expectedRevision)
+                .thenApply(result -> result.succeeded()
+                        ? Answer.written(result.revision())
+                        : new Answer(
+                                result.revision(),
+                                false,
+                                null,
+                                result.current().map(Entry::modRevision).orElse(0L)));
+    }
+
+    @Override
+    public CompletableFuture<Answer> putFenced(String key, ByteString value, String election, long token) {
+        return namespace
+                .withFence(new FencingToken(election, token))
+                .putAsync(ByteString.copyFromUtf8(key), value)
+                .thenApply(Answer::written);
+    }
+
+    @Override
+    public CompletableFuture<Answer> putAll(Map<String, ByteString> values) {
+        Operation[] puts = values.entrySet().stream()
+                .map(entry -> Operation.put(ByteString.copyFromUtf8(entry.getKey()), entry.getValue()))
+                .toArray(Operation[]::new);
+        return namespace.commitAsync(Transaction.of(puts)).thenApply(result -> Answer.written(result.revision()));
+    }
+
+    @Override
+    public CompletableFuture<List<Item>> scanAfter(String afterKey) {
+        return namespace
+                .getRangeAsync(KeyRange.all().startAfter(ByteString.copyFromUtf8(afterKey)), SCAN_PAGE_KEYS)
+                .thenApply(page -> page.entries().stream()
+                        .map(entry -> new Item(
+                                entry.keyString(),
+                                new Answer(page.revision(), false, entry.value(), entry.modRevision())))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<Watch> watchPrefix(String prefix, long startRevision, WatchListener listener) {
+        return namespace
+                .watchAsync(KeyRange.prefix(prefix), startRevision, new ListenerAdapter(listener))
+                .thenApply(watch -> watch::requestProgress);
+    }
+
+    @Override
+    public CompletableFuture<DriverSession> openSession(Duration ttl) {
+        return namespace.openSessionAsync(ttl).thenApply(SessionAdapter::new);
+    }
+
+    private record ListenerAdapter(WatchListener listener) implements io.viewstamp.client.WatchListener {
+        @Override
+        public void onEvent(WatchEvent event) {
+            listener.onEvent(
+                    event.entry().keyString(),
+                    event.deleted() ? null : event.entry().value(),
+                    event.revision());
+        }
+
+        @Override
+        public void onProgress(long revision) {
+            listener.onProgress(revision);
+        }
+
+        @Override
+        public void onError(ViewstampException error) {
+            listener.onError(error);
+        }
+    }
+
+    private record SessionAdapter(Session session) implements DriverSession {
+        @Override
+        public CompletableFuture<Grant> campaign(String election) {
+            return session.campaignAsync(election, "worker").thenApply(GrantAdapter::new);
+        }
+
+        @Override
+        public CompletableFuture<Void> whenEnded() {
+            return session.whenEnded();
+        }
+    }
+
+    private record GrantAdapter(Leadership leadership) implements DriverSession.Grant {
+        @Override
+        public long getToken() {
+            return leadership.getToken();
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return leadership.getDeadlineNanos();
+        }
+
+        @Override
+        public void onLost(Runnable callback) {
+            leadership.onLost(_ -> callback.run());
+        }
+
+        @Override
+        public CompletableFuture<Void> resign() {
+            return leadership.resignAsync();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.viewstamp.testkit.load;
+
+import io.viewstamp.testkit.workload.LoadPlan;
+import io.viewstamp.testkit.workload.Workload;
+import java.util.List;
+
+/**
+ * Everything that a {@link LoadRun} and its generator processes need.
+ *
+ * @param jvmOptions extra options of the generator processes, in which {@code {generator}} is replaced by a name
+ * @param cpuList the cores of the generator processes in taskset syntax; empty for no pinning
+ */
+public record LoadSettings(
+        Workload workload,
+        String system,
+        List<String> endpoints,
+        long seed,
+        String namespacePrefix,
+        int processCount,
+        int loopsPerProcess,
+        String cpuList,
+        List<String> jvmOptions) {
+
+    /** Leaves room below a limit of 20,000 file descriptors per process. */
+    private static final int MAX_CONNECTIONS_PER_PROCESS = 12_000;
+
+    /** Chooses process and thread counts for generators that share all cores with a Viewstamp cluster. */
+    public static LoadSettings create(Workload workload, List<String> endpoints, long seed) {
+        int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3), (int)
+                Math.ceil(workload.opsPerSecond() / 10_000));
+        return new LoadSettings(workload, "viewstamp", endpoints, seed, "bench-", 1, 1, "", List.of())
+                .withCores("", loopCount);
+    }
+
+    /** Returns a copy with about {@code loopCount} event loops in all, pinned to {@code cores} unless it is empty. */
+    public LoadSettings withCores(String cores, int loopCount) {
+        int connectionCount = workload.sessionCount() > 0
+                ? workload.sessionCount() + workload.workerCount()
+                : workload.workerCount() * workload.nodeCount();
+        // With two processes, a shard's candidates are not all in one.
+        int processes =
+                Math.max(workload.shardCount() > 0 ? 2 : 1, Math.ceilDiv(connectionCount, MAX_CONNECTIONS_PER_PROCESS));
+        int loops = Math.max(1, Math.min(loopCount, workload.workerCount()) / processes);
+        return new LoadSettings(
+                workload, system, endpoints, seed, namespacePrefix, processes, loops, cores, jvmOptions);
+    }
+
+    public LoadSettings withTarget(String targetSystem, String prefix) {
+        return new LoadSettings(
+                workload, targetSystem, endpoints, seed, prefix, processCount, loopsPerProcess, cpuList, jvmOptions);
+    }
+
+    public LoadSettings withJvmOptions(List<String> options) {
+        return new LoadSettings(
+                workload, system, endpoints, seed, namespacePrefix, processCount, loopsPerProcess, cpuList, options);
+    }
+
+    public LoadPlan createPlan() {
+        return new LoadPlan(workload, seed, namespacePrefix);
+    }
+
+    /** Returns the index of the generator process that runs the client named "w" followed by {@code worker}. */
+    public int getProcessOfWorker(int worker) {
+        return getLoopOfWorker(worker) % processCount;
+    }
+
+    int getLoopOfWorker(int worker) {
+        return worker % countLoops();
+    }
+
+    int countLoops() {
+        return processCount * loopsPerProcess;
+    }
+}

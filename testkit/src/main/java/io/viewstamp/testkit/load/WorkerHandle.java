@@ -1,0 +1,195 @@
+package io.viewstamp.testkit.load;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.testkit.driver.DriverClient;
+import io.viewstamp.testkit.driver.DriverNamespace;
+import io.viewstamp.testkit.driver.DriverNamespace.Answer;
+import io.viewstamp.testkit.driver.DriverSession;
+import io.viewstamp.testkit.history.Call;
+import io.viewstamp.testkit.history.Operation;
+import io.viewstamp.testkit.history.Outcome;
+import io.viewstamp.testkit.history.Result;
+import io.viewstamp.testkit.workload.AliasTable;
+import io.viewstamp.testkit.workload.NamespacePlan;
+import io.viewstamp.testkit.workload.ValueCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's handle on one namespace: it sends and records operations, and keeps the worker's session there. */
+final class WorkerHandle {
+    private static final long NOT_RECORDED = -1;
+
+    final String clientName;
+    final NamespacePlan namespace;
+    final DriverNamespace target;
+
+    private final LoopContext context;
+    private final NamespacePlan.User user;
+    private final DriverClient client;
+    private final AliasTable keySampler;
+    private final @Nullable Watcher watcher;
+    private @Nullable DriverSession session;
+    private long lastSequence;
+
+    /** The key of the latest answer; a compare-and-set updates it, as a read-modify-write does. */
+    private String lastKey;
+
+    private long lastModRevision;
+
+    WorkerHandle(
+            LoopContext context,
+            NamespacePlan namespace,
+            NamespacePlan.User user,
+            DriverClient client,
+            AliasTable keySampler) {
+        this.context = context;
+        this.namespace = namespace;
+        this.user = user;
+        this.client = client;
+        this.keySampler = keySampler;
+        clientName = "w" + user.worker();
+        target = client.openNamespace(namespace.name());
+        lastKey = namespace.formatKey(0);
+        watcher = user.watchedGroup() < 0
+                ? null
+                : new Watcher(
+                        context,
+                        clientName,
+                        namespace.name(),
+                        target,
+                        NamespacePlan.formatGroupPrefix(user.watchedGroup()));
+    }
+
+    /** Opens the connection, the watch and the session, and wins the elections that this worker leads first. */
+    CompletableFuture<?> connect() {
+        CompletableFuture<?> connected =
+                watcher == null ? context.retry(() -> target.get(lastKey)) : context.retry(watcher::start);
+        if (!user.hasSession()) {
+            return connected;
+        }
+        return connected.thenCompose(_ -> context.retry(this::openSession)).thenCompose(_ -> startCampaigns(true));
+    }
+
+    /** Starts the candidacies that are, or are not, marked as initial leader; completes when all of them lead. */
+    CompletableFuture<Void> startCampaigns(boolean initialLeader) {
+        List<CompletableFuture<Void>> grants = new ArrayList<>();
+        for (NamespacePlan.Candidacy candidacy : user.candidacies()) {
+            if (session != null && candidacy.initialLeader() == initialLeader) {
+                grants.add(new Candidate(context, this, session, candidacy.election()).start());
+            }
+        }
+        return Futures.awaitAll(grants);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A candidate may wait for its grant until the run ends.
+    void joinElections() {
+        startCampaigns(false);
+    }
+
+    CompletableFuture<Void> finishWatch() {
+        return watcher == null ? CompletableFuture.completedFuture(null) : watcher.finish();
+    }
+
+    private CompletableFuture<Void> openSession() {
+        return target.openSession(Duration.ofMillis(context.workload.sessionTtlMillis()))
+                .thenAccept(opened -> {
+                    session = opened;
+                    opened.whenEnded().exceptionally(_ -> {
+                        replaceSession();
+                        return null;
+                    });
+                });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // As in joinElections.
+    private void replaceSession() {
+        if (context.closing) {
+            return;
+        }
+        context.expiredSessionCount++;
+        session = null;
+        context.retryInBackground(() -> openSession().thenRun(() -> {
+            startCampaigns(true);
+            startCampaigns(false);
+        }));
+    }
+
+    void sendGet(long scheduledNanos, Runnable onDone) {
+        Operation invocation = createInvocation(Call.get(sampleKey()), 0, scheduledNanos);
+        recordCompletion(target.get(invocation.call().key()), invocation, NOT_RECORDED, onDone);
+    }
+
+    void sendPut(long scheduledNanos, Runnable onDone) {
+        long id = context.allocateValueId();
+        sendWrite(Call.put(sampleKey(), ValueCodec.formatId(id)), id, scheduledNanos, onDone);
+    }
+
+    void sendCompareAndSet(long scheduledNanos, Runnable onDone) {
+        long id = context.allocateValueId();
+        sendWrite(Call.compareAndSet(lastKey, ValueCodec.formatId(id), lastModRevision), id, scheduledNanos, onDone);
+    }
+
+    void sendFencedPut(String election, long token, long scheduledNanos, Runnable onDone) {
+        long id = context.allocateValueId();
+        sendWrite(
+                Call.put(sampleKey(), ValueCodec.formatId(id)).withFence(election, token), id, scheduledNanos, onDone);
+    }
+
+    /** Records a scheduled operation that the generator could not send, so that it counts as failed. */
+    void recordDropped(boolean write, long scheduledNanos, String reason) {
+        Operation invocation = createInvocation(write ? Call.put(lastKey, "") : Call.get(lastKey), 0, scheduledNanos);
+        context.history.append(invocation.complete(Outcome.FAIL, Result.failure(reason), invocation.invokeNanos()));
+    }
+
+    private String sampleKey() {
+        return namespace.formatKey(keySampler.sampleIndex(context.random));
+    }
+
+    private void sendWrite(Call call, long valueId, long scheduledNanos, Runnable onDone) {
+        ByteString value = context.plan.getValues().createValue(valueId);
+        Operation invocation =
+                createInvocation(call, target.preservesWriteOrder() ? ++lastSequence : 0, scheduledNanos);
+        long recordOffset = context.history.append(invocation);
+        CompletableFuture<Answer> answer = switch (call.kind()) {
+            case CAS -> target.compareAndSet(call.key(), value, call.expectedRevision());
+            default ->
+                call.isFencedWrite()
+                        ? target.putFenced(call.key(), value, call.election(), call.token())
+                        : target.put(call.key(), value);
+        };
+        recordCompletion(answer, invocation, recordOffset, onDone);
+    }
+
+    private Operation createInvocation(Call call, long sequence, long scheduledNanos) {
+        return Operation.invoke(clientName, namespace.name(), sequence, call, scheduledNanos, System.nanoTime());
+    }
+
+    private void recordCompletion(
+            CompletableFuture<Answer> future, Operation invocation, long recordOffset, Runnable onDone) {
+        future.handle((answer, error) -> {
+                    Operation completed = complete(invocation, answer, error);
+                    if (recordOffset == NOT_RECORDED) {
+                        context.history.append(completed);
+                    } else {
+                        context.history.replace(recordOffset, completed);
+                    }
+                    onDone.run();
+                    return (Void) null;
+                })
+                .exceptionally(LoopContext::exitOnFailure);
+    }
+
+    private Operation complete(Operation invocation, Answer answer, @Nullable Throwable error) {
+        long nowNanos = System.nanoTime();
+        if (error != null) {
+            DriverClient.Failure failure = client.classifyError(error);
+            return invocation.complete(failure.outcome(), Result.failure(failure.error()), nowNanos);
+        }
+        lastKey = invocation.call().key();
+        lastModRevision = answer.modRevision();
+        return invocation.complete(Outcome.OK, context.toResult(answer), nowNanos);
+    }
+}

@@ -1,0 +1,157 @@
+package io.viewstamp.testkit.workload;
+
+import io.viewstamp.testkit.workload.NamespacePlan.Candidacy;
+import io.viewstamp.testkit.workload.NamespacePlan.User;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+
+/** Assigns a workload's keys, rates, sessions, shards and watches to namespaces and workers. */
+public final class LoadPlan {
+    private static final int CANDIDATES_PER_SHARD = 3;
+    /** Coprime with small thread counts, so that the initial leaders spread over all generator threads. */
+    private static final int SHARD_STRIDE = 7;
+
+    private static final int WORKERS_PER_EXTRA_NAMESPACE = 16;
+
+    private final Workload workload;
+    private final ValueCodec values;
+    private final List<NamespacePlan> namespaces = new ArrayList<>();
+
+    public LoadPlan(Workload workload, long seed, String namespacePrefix) {
+        this.workload = workload;
+        values = new ValueCodec(workload.valueBytes(), seed);
+        addBaseNamespaces(new Random(seed), namespacePrefix);
+        workload.extraNamespaces().forEach(this::addExtraNamespace);
+    }
+
+    public Workload getWorkload() {
+        return workload;
+    }
+
+    public ValueCodec getValues() {
+        return values;
+    }
+
+    /** Returns the namespaces from the busiest down, followed by the extra ones. */
+    public List<NamespacePlan> getNamespaces() {
+        return List.copyOf(namespaces);
+    }
+
+    private void addBaseNamespaces(Random random, String prefix) {
+        int count = workload.namespaceCount();
+        int totalKeys =
+                Math.max(count, workload.keyCount() > 0 ? workload.keyCount() : toKeyCount(workload.dataBytes()));
+        boolean global = workload.globalKeyRanking();
+        int[] keyCounts = new int[count];
+        double[] weights = computeZipfWeights(count, 1, 0, workload.namespaceZipfExponent());
+        if (global) {
+            for (int i = 0; i < count; i++) {
+                keyCounts[i] = Math.ceilDiv(totalKeys - i, count);
+                weights[i] = Arrays.stream(computeZipfWeights(keyCounts[i], count, i, workload.keyZipfExponent()))
+                        .sum();
+            }
+        } else {
+            keyCounts = apportion(totalKeys, weights, 1, toKeyCount(workload.maxNamespaceBytes()));
+        }
+        int workerCount = workload.workerCount();
+        int userTotal = workload.sessionCount() > 0 ? workload.sessionCount() : workerCount * count;
+        int[] userCounts = apportion(userTotal, weights, 1, workerCount);
+        int[] shardCounts = apportion(workload.shardCount(), weights, 0, Integer.MAX_VALUE);
+        boolean[] watching = chooseWatchingUsers(Arrays.stream(userCounts).sum(), random);
+
+        double totalWeight = Arrays.stream(weights).sum();
+        int userIndex = 0;
+        for (int i = 0; i < count; i++) {
+            List<User> users = new ArrayList<>();
+            int watchCount = 0;
+            for (List<Candidacy> candidacies : assignCandidacies(shardCounts[i], userCounts[i])) {
+                int group = watching[userIndex] ? watchCount++ : -1;
+                users.add(new User(userIndex++ % workerCount, workload.sessionCount() > 0, group, candidacies));
+            }
+            long fiveMemberCount = workload.fiveMemberNamespaceCount();
+            boolean hasFiveMembers = (i + 1) * fiveMemberCount / count > i * fiveMemberCount / count;
+            namespaces.add(new NamespacePlan(
+                    prefix + String.format(Locale.ROOT, "%03d", i),
+                    hasFiveMembers ? 5 : workload.nodeCount() < 3 ? 1 : 3,
+                    keyCounts[i],
+                    Math.max(1, watchCount),
+                    global ? count : 1,
+                    global ? i : 0,
+                    workload.opsPerSecond() * weights[i] / totalWeight,
+                    workload.writeFraction(),
+                    shardCounts[i],
+                    List.copyOf(users)));
+        }
+    }
+
+    /** User u belongs to worker {@code u % workerCount}; each worker watches as one of its users. */
+    private boolean[] chooseWatchingUsers(int userTotal, Random random) {
+        boolean[] watching = new boolean[userTotal];
+        int workerCount = workload.workerCount();
+        for (int worker = 0; workload.watches() && worker < Math.min(workerCount, userTotal); worker++) {
+            watching[worker + workerCount * random.nextInt(Math.ceilDiv(userTotal - worker, workerCount))] = true;
+        }
+        return watching;
+    }
+
+    /** A shard's candidates are consecutive workers, which run in different generator processes. */
+    private static List<List<Candidacy>> assignCandidacies(int shardCount, int userCount) {
+        List<List<Candidacy>> candidacies = new ArrayList<>();
+        for (int i = 0; i < userCount; i++) {
+            candidacies.add(new ArrayList<>());
+        }
+        for (int shard = 0; shard < shardCount; shard++) {
+            for (int i = 0; i < Math.min(CANDIDATES_PER_SHARD, userCount); i++) {
+                candidacies.get((shard * SHARD_STRIDE + i) % userCount).add(new Candidacy("shard-" + shard, i == 0));
+            }
+        }
+        return candidacies;
+    }
+
+    private void addExtraNamespace(Workload.ExtraNamespace extra) {
+        List<User> users = new ArrayList<>();
+        for (int worker = 0; worker < Math.min(WORKERS_PER_EXTRA_NAMESPACE, workload.workerCount()); worker++) {
+            users.add(new User(worker, false, -1, List.of()));
+        }
+        double opsPerSecond = extra.readsPerSecond() + extra.writesPerSecond();
+        namespaces.add(new NamespacePlan(
+                extra.name(),
+                extra.replicaCount(),
+                toKeyCount(extra.dataBytes()),
+                1,
+                1,
+                0,
+                opsPerSecond,
+                opsPerSecond == 0 ? 0 : extra.writesPerSecond() / opsPerSecond,
+                0,
+                List.copyOf(users)));
+    }
+
+    private int toKeyCount(long valueBytes) {
+        return (int) Math.max(1, valueBytes / values.getMeanBytes());
+    }
+
+    static double[] computeZipfWeights(int count, int rankStride, int rankOffset, double exponent) {
+        double[] weights = new double[count];
+        Arrays.setAll(weights, i -> Math.pow((double) i * rankStride + rankOffset + 1, -exponent));
+        return weights;
+    }
+
+    /** Splits {@code total} by descending {@code weights}. What exceeds {@code max} goes to the later elements. */
+    private static int[] apportion(int total, double[] weights, int min, int max) {
+        int[] shares = new int[weights.length];
+        double remainingWeight = Arrays.stream(weights).sum();
+        long remaining = total;
+        for (int i = 0; i < weights.length; i++) {
+            long reserved = (long) min * (weights.length - 1 - i);
+            long share = Math.min(Math.round(remaining * weights[i] / remainingWeight), remaining - reserved);
+            shares[i] = Math.clamp(share, min, max);
+            remaining -= shares[i];
+            remainingWeight -= weights[i];
+        }
+        return shares;
+    }
+}

@@ -1,0 +1,111 @@
+package io.viewstamp.testkit.workload;
+
+import java.util.List;
+
+/**
+ * The shape of a cluster and its load. {@link Workloads} has the built-in ones and reads files.
+ *
+ * @param serverCoreCount the cores that all nodes are pinned to; 0 for no pinning
+ * @param keyCount keys in all namespaces; 0 to derive the count from {@code dataBytes}
+ * @param valueBytes the size of every value; 0 for mostly 64 B to 1 KiB with a tail to 64 KiB
+ * @param sessionCount a worker uses the namespaces in which it has a session; with 0, it uses all
+ * @param casFraction the fraction of writes that are compare-and-set; {@code fencedFraction} likewise
+ * @param globalKeyRanking ranks all keys in one Zipf distribution and assigns them to namespaces round-robin, which
+ *     replaces {@code namespaceZipfExponent}
+ * @param capacitySearch searches for the highest rate instead of offering {@code opsPerSecond}
+ */
+public record Workload(
+        String name,
+        int nodeCount,
+        int serverCoreCount,
+        int namespaceCount,
+        int fiveMemberNamespaceCount,
+        int keyCount,
+        long dataBytes,
+        long maxNamespaceBytes,
+        int valueBytes,
+        int workerCount,
+        int sessionCount,
+        int sessionTtlMillis,
+        int shardCount,
+        double leadershipChangesPerMinute,
+        boolean watches,
+        double opsPerSecond,
+        double writeFraction,
+        double casFraction,
+        double fencedFraction,
+        double keyZipfExponent,
+        double namespaceZipfExponent,
+        boolean globalKeyRanking,
+        boolean capacitySearch,
+        int timeoutMillis,
+        double warmUpSeconds,
+        double durationSeconds,
+        List<ExtraNamespace> extraNamespaces) {
+
+    /** A namespace with its own size and rates, in addition to the workload's. It has no sessions or watches. */
+    public record ExtraNamespace(
+            String name, int replicaCount, long dataBytes, double readsPerSecond, double writesPerSecond) {
+        public ExtraNamespace {
+            checkRange("extra_namespaces.replica_count", replicaCount, 1, 5);
+            checkRange("extra_namespaces.data_bytes", (double) dataBytes, 1, 1e10);
+            checkRange("extra_namespaces.reads_per_second", readsPerSecond, 0, 1e8);
+            checkRange("extra_namespaces.writes_per_second", writesPerSecond, 0, 1e8);
+        }
+    }
+
+    public Workload {
+        checkRange("node_count", nodeCount, 1, 1000);
+        checkRange("server_core_count", serverCoreCount, 0, 4096);
+        checkRange("namespace_count", namespaceCount, 1, 100_000);
+        checkRange("five_member_namespace_count", fiveMemberNamespaceCount, 0, nodeCount < 5 ? 0 : namespaceCount);
+        checkRange("key_count", keyCount, 0, 1e9);
+        checkRange("max_namespace_bytes", (double) maxNamespaceBytes, 1, 1e10);
+        checkRange(
+                "data_bytes", (double) dataBytes, keyCount == 0 ? 1 : 0, (double) maxNamespaceBytes * namespaceCount);
+        if (valueBytes != 0) {
+            checkRange("value_bytes", valueBytes, Long.BYTES, ValueCodec.MAX_VALUE_BYTES);
+        }
+        checkRange("worker_count", workerCount, 1, 1e6);
+        if (sessionCount != 0) {
+            checkRange(
+                    "session_count",
+                    sessionCount,
+                    Math.max(workerCount, namespaceCount),
+                    (double) workerCount * namespaceCount);
+        }
+        checkRange("session_ttl_millis", sessionTtlMillis, 500, 60_000);
+        checkRange("shard_count", shardCount, 0, sessionCount);
+        checkRange("leadership_changes_per_minute", leadershipChangesPerMinute, 0, 1e7);
+        checkRange("ops_per_second", opsPerSecond, 1, 1e8);
+        checkRange("write_fraction", writeFraction, 0, 1);
+        checkRange("cas_fraction", casFraction, 0, 1);
+        checkRange("fenced_fraction", fencedFraction, 0, 1 - casFraction);
+        checkRange("key_zipf_exponent", keyZipfExponent, 0, 5);
+        checkRange("namespace_zipf_exponent", namespaceZipfExponent, 0, 5);
+        checkRange("timeout_millis", timeoutMillis, 1, 600_000);
+        checkRange("warm_up_seconds", warmUpSeconds, 0, 86_400);
+        checkRange("duration_seconds", durationSeconds, 0.1, 86_400);
+        extraNamespaces = List.copyOf(extraNamespaces);
+    }
+
+    /** Returns a copy in which {@code field}, named as in a workload file, has {@code value}. */
+    public Workload withField(String field, Object value) {
+        return Workloads.overrideField(this, field, value);
+    }
+
+    public Workload withExtraNamespaces(ExtraNamespace... namespaces) {
+        return withField("extra_namespaces", List.of(namespaces));
+    }
+
+    private static void checkRange(String field, double value, double min, double max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException(
+                    "%s=%s must be between %s and %s".formatted(field, format(value), format(min), format(max)));
+        }
+    }
+
+    private static String format(double value) {
+        return value == Math.rint(value) ? Long.toString((long) value) : Double.toString(value);
+    }
+}

@@ -1,0 +1,28 @@
+package io.viewstamp.testkit.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CapacitySearchTest {
+    @Test
+    void findsTheHighestPassingRate() throws InterruptedException {
+        assertThat(CapacitySearch.findCapacity(1_000_000, rate -> rate <= 700_000))
+                .isBetween(670_000.0, 700_000.0);
+        assertThat(CapacitySearch.findCapacity(100_000, rate -> rate <= 6000)).isBetween(5700.0, 6000.0);
+        assertThat(CapacitySearch.findCapacity(100_000, _ -> false)).isZero();
+    }
+
+    @Test
+    void scalesThePinnedCoresDownOnSmallMachines() {
+        CoreAssignment large = CoreAssignment.assignCores(CoreAssignment.parseCpuList("0-31"), 3, 12);
+        assertThat(large.coresByNode().getLast()).containsExactly(8, 9, 10, 11);
+        assertThat(large.generatorCores()).hasSize(20);
+
+        CoreAssignment small = CoreAssignment.assignCores(CoreAssignment.parseCpuList("2,4-10"), 3, 12);
+        assertThat(small.coresByNode()).containsExactly(List.of(2), List.of(4), List.of(5));
+        assertThat(CoreAssignment.assignCores(List.of(0, 1), 3, 12).coresByNode())
+                .isEmpty();
+    }
+}

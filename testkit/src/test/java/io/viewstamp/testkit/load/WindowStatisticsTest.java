@@ -1,0 +1,76 @@
+package io.viewstamp.testkit.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.viewstamp.testkit.history.Call;
+import io.viewstamp.testkit.history.CompactHistory;
+import io.viewstamp.testkit.history.CompactHistoryWriter;
+import io.viewstamp.testkit.history.Operation;
+import io.viewstamp.testkit.history.Outcome;
+import io.viewstamp.testkit.history.Result;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WindowStatisticsTest {
+    private static final long MILLISECOND_NANOS = 1_000_000;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void countsFromTheScheduledTimeAndTreatsFailuresAsInfinite() throws IOException {
+        try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, "w")) {
+            for (int millis = 0; millis < 300; millis++) {
+                Outcome outcome = millis == 150 || millis == 151 ? Outcome.UNKNOWN : Outcome.OK;
+                writer.append(createOperation("ns", Call.get("a"), millis, millis + 4, millis + 5, Outcome.OK, ""));
+                writer.append(
+                        createOperation("ns", Call.put("a", "1"), millis, millis, millis + 2, outcome, "TIMEOUT"));
+                writer.append(createOperation("other", Call.get("a"), millis, millis, millis + 90, Outcome.OK, ""));
+            }
+        }
+        WindowStatistics window = measureWindow();
+        assertThat(window.getReads().getCount()).isEqualTo(100);
+        assertThat(window.getReads().getPercentileMillis(99)).isCloseTo(5, within(0.01));
+        assertThat(window.getWrites().getPercentileMillis(98)).isCloseTo(2, within(0.01));
+        assertThat(window.getWrites().getPercentileMillis(99)).isInfinite();
+        assertThat(window.getErrorCounts()).isEqualTo(Map.of("TIMEOUT", 2L));
+        assertThat(window.getAchievedOpsPerSecond()).isEqualTo(1980);
+    }
+
+    @Test
+    void measuresAHandoffThatEndsAfterTheWindow() throws IOException {
+        try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, "w")) {
+            writer.append(createOperation("ns", Call.lead("e", 2), 195, 10, 195, Outcome.OK, Candidate.RESIGNED));
+            writer.append(createOperation("ns", Call.lead("e", 3), 900, 207, 900, Outcome.OK, Candidate.LOST));
+            writer.append(createOperation("ns", Call.lead("f", 4), 150, 10, 150, Outcome.OK, Candidate.LOST));
+        }
+        WindowStatistics window = measureWindow();
+        assertThat(window.getHandoffs().getPercentileMillis(100)).isCloseTo(12, within(0.02));
+        assertThat(window.getLostGrantCount()).isEqualTo(1);
+    }
+
+    private WindowStatistics measureWindow() throws IOException {
+        return WindowStatistics.measure(
+                CompactHistory.openDirectory(directory),
+                100 * MILLISECOND_NANOS,
+                200 * MILLISECOND_NANOS,
+                "ns"::equals);
+    }
+
+    private static Operation createOperation(
+            String namespace,
+            Call call,
+            long scheduledMillis,
+            long invokeMillis,
+            long completeMillis,
+            Outcome outcome,
+            String error) {
+        return Operation.invoke(
+                        "c", namespace, 0, call, scheduledMillis * MILLISECOND_NANOS, invokeMillis * MILLISECOND_NANOS)
+                .complete(outcome, Result.failure(error), completeMillis * MILLISECOND_NANOS);
+    }
+}
