@@ -2,11 +2,17 @@ package io.viewstamp.client;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.viewstamp.client.core.ClientCore;
+import io.viewstamp.client.core.ClientSettings;
+import io.viewstamp.client.internal.DefaultClient;
+import io.viewstamp.client.netty.NettyEnvironment;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.Transport;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -114,21 +120,14 @@ public final class ClientBuilder {
     }
 
     /** Creates the client. Connections open on first use. */
-    @SuppressWarnings("DoNotCallSuggester")
     public ViewstampClient build() {
-        throw new UnsupportedOperationException("the client has no implementation: "
-                + Arrays.asList(
-                        endpoints,
-                        timeout,
-                        driftMarginFraction,
-                        maxPendingCalls,
-                        clusterId,
-                        addressTranslator,
-                        channelInitializer,
-                        callbackExecutor,
-                        eventLoopGroup,
-                        loop,
-                        transport,
-                        random));
+        ClientSettings settings = new ClientSettings(
+                endpoints, timeout, driftMarginFraction, maxPendingCalls, clusterId, addressTranslator);
+        RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
+        if (loop != null && transport != null) {
+            return new DefaultClient(new ClientCore(settings, loop, transport, randomSource), callbackExecutor);
+        }
+        NettyEnvironment netty = new NettyEnvironment(eventLoopGroup, channelInitializer);
+        return new DefaultClient(new ClientCore(settings, netty, netty, randomSource), callbackExecutor);
     }
 }

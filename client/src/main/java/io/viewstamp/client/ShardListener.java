@@ -2,7 +2,7 @@ package io.viewstamp.client;
 
 /** Starts and stops work on shards. Calls are serial, and alternate for each shard. */
 public interface ShardListener {
-    /** Starts work on {@code shard}. Return promptly: later callbacks wait. If this throws, the shard is released. */
+    /** Starts work on {@code shard}. Return promptly: later callbacks wait. If it throws, the shard is released 1 s later. */
     void onAcquired(int shard, long token);
 
     /**

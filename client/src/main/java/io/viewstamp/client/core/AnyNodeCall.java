@@ -1,0 +1,182 @@
+package io.viewstamp.client.core;
+
+import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.Durations.NEVER;
+import static io.viewstamp.client.core.Durations.SECOND_NANOS;
+
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A request that any node can answer. Tries one node at a time until it has a result or its deadline passes. */
+abstract class AnyNodeCall implements RequestTable.Receiver {
+    private static final long INITIAL_ATTEMPT_TIMEOUT_NANOS = 200 * MILLISECOND_NANOS;
+    private static final long MAX_ATTEMPT_TIMEOUT_NANOS = 4 * SECOND_NANOS;
+    private static final long INITIAL_RETRY_DELAY_NANOS = 20 * MILLISECOND_NANOS;
+    private static final long MAX_RETRY_DELAY_NANOS = 500 * MILLISECOND_NANOS;
+
+    final ClientCore core;
+    final long deadlineNanos;
+    private final boolean connectedFirst;
+    private final Completion completion;
+    private List<String> addresses = List.of();
+    private int attemptCount;
+    private int timeoutCount;
+
+    /** Consecutive nodes that refused the handshake. */
+    private int refusalCount;
+
+    private @Nullable NodeConnection connection;
+    private long requestId;
+    private long nextAttemptNanos;
+    private boolean outcomeUnknown;
+    private boolean finished;
+    private @Nullable String lastProblem;
+
+    AnyNodeCall(ClientCore core, long deadlineNanos, boolean connectedFirst, Completion completion) {
+        this.core = core;
+        this.deadlineNanos = deadlineNanos;
+        this.connectedFirst = connectedFirst;
+        this.completion = completion;
+    }
+
+    abstract Request.Builder createRequest(long nowNanos);
+
+    /** True if a healthy node answers at once, so that silence is a reason to ask another node. */
+    abstract boolean isAnsweredImmediately();
+
+    abstract boolean changesState();
+
+    /** Handles a response that is not a temporary failure: calls {@link #succeed}, {@link #fail} or {@link #retry}. */
+    abstract void handleResponse(Response response, long nowNanos);
+
+    /** Starts the call; sends nothing and completes nothing before the next timer. */
+    public final void start() {
+        addresses = core.listCandidateAddresses(connectedFirst);
+        core.addAnyNodeCall(this);
+        core.wakeAt(0);
+    }
+
+    final void cancel() {
+        finished = true;
+        endAttempt();
+        core.removeAnyNodeCall(this);
+    }
+
+    final void succeed(Response response) {
+        cancel();
+        completion.onSuccess(response);
+    }
+
+    final void fail(Failure failure) {
+        if (!finished) {
+            cancel();
+            completion.onFailure(outcomeUnknown ? Failures.toOutcomeUnknown(failure) : failure);
+        }
+    }
+
+    /** Continues with the next node after {@code delayNanos}, and backs off each time that all have been tried. */
+    final void retry(String problem, long delayNanos, long nowNanos) {
+        endAttempt();
+        lastProblem = problem;
+        nextAttemptNanos = nowNanos + delayNanos;
+        if (attemptCount % addresses.size() == 0) {
+            nextAttemptNanos += core.computeBackoffNanos(
+                    INITIAL_RETRY_DELAY_NANOS, attemptCount / addresses.size() - 1, MAX_RETRY_DELAY_NANOS);
+        }
+        core.wakeAt(nextAttemptNanos);
+    }
+
+    final String describeProblem() {
+        if (lastProblem != null) {
+            return lastProblem;
+        }
+        return "no response from " + (connection == null ? "any node" : "node " + connection.getAddress());
+    }
+
+    final void onTimer(long nowNanos) {
+        if (finished) {
+            return;
+        }
+        if (core.isClosed()) {
+            fail(Failures.CLIENT_CLOSED);
+            return;
+        }
+        if (nowNanos >= deadlineNanos) {
+            fail(Failures.create(FailureCode.UNAVAILABLE, "timeout elapsed: " + describeProblem()));
+            return;
+        }
+        if (nowNanos >= nextAttemptNanos) {
+            if (connection != null) {
+                timeoutCount++;
+            }
+            endAttempt();
+            connection = core.getConnection(addresses.get(attemptCount++ % addresses.size()));
+            nextAttemptNanos = nowNanos
+                    + core.computeBackoffNanos(INITIAL_ATTEMPT_TIMEOUT_NANOS, timeoutCount, MAX_ATTEMPT_TIMEOUT_NANOS);
+            sendIfConnected(connection, nowNanos);
+        }
+        core.wakeAt(Math.min(nextAttemptNanos, deadlineNanos));
+    }
+
+    final void onConnectionChanged(NodeConnection changed) {
+        if (changed != connection) {
+            return;
+        }
+        Failure failure = changed.getLastFailure();
+        if (failure == null) {
+            sendIfConnected(changed, core.getNowNanos());
+            return;
+        }
+        refusalCount = isTemporary(failure.getCode()) ? 0 : refusalCount + 1;
+        if (refusalCount >= addresses.size()) {
+            fail(failure);
+        } else {
+            retry(failure.getMessage(), 0, core.getNowNanos());
+        }
+    }
+
+    @Override
+    public final void onResponse(Response response, long nowNanos) {
+        Objects.requireNonNull(connection).releaseRequest(requestId);
+        requestId = 0;
+        refusalCount = 0;
+        Failure failure = response.getFailure();
+        if (isTemporary(failure.getCode())) {
+            outcomeUnknown |= changesState() && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+            long delayNanos = Integer.toUnsignedLong(failure.getRetryDelayMillis()) * MILLISECOND_NANOS;
+            retry(failure.getMessage(), Math.max(delayNanos, INITIAL_RETRY_DELAY_NANOS), nowNanos);
+        } else {
+            handleResponse(response, nowNanos);
+        }
+    }
+
+    private static boolean isTemporary(FailureCode code) {
+        return switch (code) {
+            case UNAVAILABLE, OVERLOADED, NOT_PRIMARY, OUTCOME_UNKNOWN -> true;
+            default -> false;
+        };
+    }
+
+    private void sendIfConnected(NodeConnection target, long nowNanos) {
+        if (target.ensureConnected(nowNanos)) {
+            requestId = target.sendRequest(createRequest(nowNanos), this, nowNanos);
+            if (!isAnsweredImmediately()) {
+                nextAttemptNanos = NEVER;
+            }
+        }
+    }
+
+    private void endAttempt() {
+        if (connection != null && requestId != 0) {
+            connection.releaseRequest(requestId);
+            outcomeUnknown |= changesState();
+        }
+        connection = null;
+        requestId = 0;
+    }
+}

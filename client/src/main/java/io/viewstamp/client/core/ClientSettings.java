@@ -1,0 +1,32 @@
+package io.viewstamp.client.core;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The validated settings of one client.
+ *
+ * @param clusterId 0 to pin the first id that a node reports
+ */
+public record ClientSettings(
+        List<String> endpoints,
+        Duration timeout,
+        double driftMarginFraction,
+        int maxPendingCalls,
+        long clusterId,
+        UnaryOperator<String> addressTranslator) {
+    public ClientSettings {
+        if (endpoints.isEmpty()) {
+            throw new IllegalArgumentException("endpoints is empty; expected at least one HOST:PORT");
+        }
+        endpoints.forEach(HostAndPort::parse);
+        Durations.toPositiveNanos("timeout", timeout);
+        if (!(driftMarginFraction >= 0 && driftMarginFraction <= 0.5)) {
+            throw new IllegalArgumentException("driftMarginFraction=" + driftMarginFraction + " is outside 0 to 0.5");
+        }
+        if (maxPendingCalls < 1) {
+            throw new IllegalArgumentException("maxPendingCalls=" + maxPendingCalls + " is not positive");
+        }
+    }
+}

@@ -1,0 +1,408 @@
+package io.viewstamp.client.core;
+
+import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.Durations.NEVER;
+
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the pending calls of one namespace, sends them to the primary that {@link PrimaryLocator} names, and retries
+ * them until they have a result or their deadline passes. All attempts in flight use the current primary's connection.
+ */
+public final class NamespaceChannel {
+    /** Bounds how often the pending calls are scanned while many of them time out. */
+    private static final long DEADLINE_GRANULARITY_NANOS = 5 * MILLISECOND_NANOS;
+
+    private final ClientCore core;
+    private final String name;
+    private final PrimaryLocator locator;
+    private final CallQueue renewals = new CallQueue();
+
+    /** Also holds the registration, and streams until their first message. */
+    private final CallQueue reads = new CallQueue();
+
+    private final WritePipeline writes = new WritePipeline();
+    private final CallQueue establishedStreams = new CallQueue();
+    private @Nullable Consumer<Failure> groupEndListener;
+    private boolean addedToCore;
+    private boolean registering;
+
+    /** No deadline of a pending call is earlier than this, apart from the granularity. */
+    private long nextDeadlineNanos = NEVER;
+
+    /** Callable from any thread. */
+    public NamespaceChannel(ClientCore core, String name) {
+        this.core = core;
+        this.name = name;
+        this.locator = new PrimaryLocator(core, this);
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns the current group id, or 0. Inside a successful completion it is the group that answered. */
+    public long getGroupId() {
+        return locator.getGroupId();
+    }
+
+    /** Sets the listener that learns that the current group was deleted or replaced. */
+    public void setGroupEndListener(Consumer<Failure> listener) {
+        groupEndListener = listener;
+    }
+
+    /** Adopts {@code route} if it is newer than the known one. */
+    public void offerRoute(Route route) {
+        addToCore();
+        locator.offerRoute(route, core.getNowNanos());
+        sendCalls();
+    }
+
+    void submitCall(Call call) {
+        if (core.tryAdmitCall()) {
+            call.admitted = true;
+            core.getLoop().execute(call);
+        } else {
+            call.completion.onFailure(Failures.create(
+                    FailureCode.OVERLOADED,
+                    "the client has reached maxPendingCalls="
+                            + core.getSettings().maxPendingCalls()));
+        }
+    }
+
+    void startCall(Call call) {
+        if (core.isClosed()) {
+            removeCall(call);
+            call.completion.onFailure(Failures.CLIENT_CLOSED);
+        } else if (call.pinnedGroupId != 0 && call.pinnedGroupId != getGroupId()) {
+            removeCall(call);
+            call.completion.onFailure(createGroupEndedFailure(call.pinnedGroupId));
+        } else {
+            addToCore();
+            enqueueCall(call);
+            sendCalls();
+        }
+    }
+
+    void cancelStream(Call call) {
+        endAttempt(call);
+        removeCall(call);
+    }
+
+    void requestProgress(Call call) {
+        if (call.queue == establishedStreams) {
+            sendStreamControl(call, Request.newBuilder().setRequestProgress(Empty.getDefaultInstance()));
+        }
+    }
+
+    void onResponse(Call call, Response response, long nowNanos) {
+        CallQueue queue = Objects.requireNonNull(call.queue);
+        if (response.hasFailure()) {
+            handleFailure(call, queue, response.getFailure(), nowNanos);
+        } else if (queue == establishedStreams) {
+            call.completion.onSuccess(response);
+            return;
+        } else {
+            queue.recordSuccess();
+            if (call.kind == Call.Kind.STREAM) {
+                queue.remove(call);
+                call.deadlineNanos = NEVER;
+                call.pinnedGroupId = getGroupId();
+                establishedStreams.add(call);
+            } else {
+                releaseAttempt(call, queue);
+                removeCall(call);
+            }
+            locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
+            call.completion.onSuccess(response);
+        }
+        sendCalls(nowNanos);
+    }
+
+    void onTimer(long nowNanos) {
+        if (hasPendingCalls()) {
+            if (nowNanos >= nextDeadlineNanos) {
+                expireCalls(nowNanos);
+            }
+            core.wakeAt(nextDeadlineNanos);
+            locator.onTimer(nowNanos);
+            sendCalls(nowNanos);
+        } else {
+            nextDeadlineNanos = NEVER;
+        }
+    }
+
+    void onConnectionChanged(NodeConnection connection) {
+        locator.onConnectionChanged(connection);
+        sendCalls();
+    }
+
+    boolean usesConnection(NodeConnection connection) {
+        return locator.getPrimary() == connection;
+    }
+
+    void collectMemberAddresses(Set<String> addresses) {
+        addresses.addAll(locator.listMemberAddresses());
+    }
+
+    /** Ends every attempt on the current primary, so that the calls are sent again. */
+    void abandonAttempts() {
+        for (Call call : listCalls()) {
+            call.outcomeUnknown |= call.kind == Call.Kind.WRITE && call.requestId != 0;
+            endAttempt(call);
+            if (call.queue == establishedStreams) {
+                establishedStreams.remove(call);
+                reads.add(call);
+            }
+        }
+        for (CallQueue queue : List.of(renewals, reads, writes.getQueue())) {
+            queue.rewind();
+            queue.resetFlowControl();
+        }
+    }
+
+    /**
+     * Detaches all calls from the current group and returns the task that fails those which must not reach another
+     * group. The caller runs it once the route has changed, because completions may start new calls.
+     */
+    Runnable detachFromGroup() {
+        Failure failure = createGroupEndedFailure(getGroupId());
+        List<Call> failedCalls = writes.discardClientId(this::endAttempt);
+        abandonAttempts();
+        listCalls().stream()
+                .filter(call -> call.pinnedGroupId != 0 && !call.outcomeUnknown)
+                .forEach(failedCalls::add);
+        return () -> {
+            failCalls(failedCalls, failure);
+            if (groupEndListener != null) {
+                groupEndListener.accept(failure);
+            }
+        };
+    }
+
+    void failAllCalls(Failure failure) {
+        failCalls(listCalls(), failure);
+    }
+
+    void close(boolean unregister) {
+        Request.Builder unregistration = unregister ? writes.createUnregistration() : null;
+        NodeConnection primary = locator.getPrimary();
+        if (unregistration != null && primary != null && primary.isReady()) {
+            primary.sendRequest(
+                    unregistration.setGroupId(getGroupId()), (response, nowNanos) -> {}, core.getNowNanos());
+        }
+        failAllCalls(Failures.CLIENT_CLOSED);
+    }
+
+    void sendCalls() {
+        sendCalls(core.getNowNanos());
+    }
+
+    /** Sends what may be sent. Runs no completion, so every caller may use it. */
+    private void sendCalls(long nowNanos) {
+        if (core.isClosed()) {
+            return;
+        }
+        if (writes.needsRegistration() && !registering) {
+            enqueueRegistration(nowNanos);
+        }
+        for (Call call = peekSendable(nowNanos); call != null; call = peekSendable(nowNanos)) {
+            NodeConnection primary = locator.acquirePrimary(nowNanos);
+            if (primary == null) {
+                return;
+            }
+            Request.Builder request =
+                    call.requestFactory == null ? writes.createAttempt(call) : call.requestFactory.get();
+            long requestId = primary.sendRequest(request.setGroupId(getGroupId()), call, nowNanos);
+            Objects.requireNonNull(call.queue).markSent(call, requestId);
+        }
+    }
+
+    private @Nullable Call peekSendable(long nowNanos) {
+        Call call = renewals.peekSendable(core, nowNanos);
+        if (call == null) {
+            call = writes.peekSendable(core, nowNanos);
+        }
+        return call != null ? call : reads.peekSendable(core, nowNanos);
+    }
+
+    private void addToCore() {
+        if (!addedToCore) {
+            addedToCore = true;
+            core.addChannel(this);
+        }
+    }
+
+    private void enqueueCall(Call call) {
+        switch (call.kind) {
+            case RENEWAL -> renewals.add(call);
+            case WRITE -> writes.getQueue().add(call);
+            case READ, STREAM -> reads.add(call);
+        }
+        nextDeadlineNanos = Math.min(nextDeadlineNanos, call.deadlineNanos);
+        core.wakeAt(nextDeadlineNanos);
+    }
+
+    /** A repeated registration only leaves an unused client-table entry, so it is retried like a read. */
+    private void enqueueRegistration(long nowNanos) {
+        registering = true;
+        Completion completion = Completion.of(
+                response -> {
+                    registering = false;
+                    writes.setClientId(response.getWrite().getClientId());
+                },
+                failure -> {
+                    registering = false;
+                    if (failure.getCode() != FailureCode.UNAVAILABLE) {
+                        List<Call> calls = new ArrayList<>();
+                        writes.getQueue().collectCalls(calls);
+                        failCalls(calls, failure);
+                    }
+                });
+        enqueueCall(Call.createRead(this, WritePipeline.createRegistration(), completion)
+                .withDeadline(nowNanos + 10 * Durations.SECOND_NANOS));
+    }
+
+    private void handleFailure(Call call, CallQueue queue, Failure failure, long nowNanos) {
+        releaseAttempt(call, queue);
+        switch (failure.getCode()) {
+            case NOT_PRIMARY, UNAVAILABLE, OUTCOME_UNKNOWN -> {
+                call.outcomeUnknown |= call.kind == Call.Kind.WRITE && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+                scheduleRetry(call, queue);
+                locator.onRejected(failure, nowNanos);
+            }
+            case OVERLOADED, OUT_OF_ORDER -> {
+                // Only the first pending write cannot blame a predecessor for OUT_OF_ORDER; it must not retry in a
+                // loop.
+                if (failure.getCode() == FailureCode.OVERLOADED || call == queue.getHead()) {
+                    queue.recordOverload(core, failure, nowNanos);
+                    locator.setLastProblem(failure.getMessage());
+                }
+                scheduleRetry(call, queue);
+                if (failure.getCode() == FailureCode.OVERLOADED) {
+                    locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
+                }
+            }
+            case NAMESPACE_NOT_FOUND -> {
+                scheduleRetry(call, queue);
+                locator.retireGroup();
+            }
+            case CLIENT_EVICTED -> {
+                scheduleRetry(call, queue);
+                queue.recordOverload(core, failure, nowNanos);
+                failCalls(writes.discardClientId(this::endAttempt), failure);
+            }
+            default -> {
+                call.outcomeUnknown &= !WritePipeline.isExecutedResult(failure.getCode());
+                locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
+                failCalls(List.of(call), failure);
+            }
+        }
+    }
+
+    private void scheduleRetry(Call call, CallQueue queue) {
+        if (call.kind == Call.Kind.WRITE) {
+            writes.drainAndResend();
+        } else {
+            queue.remove(call);
+            enqueueCall(call);
+        }
+    }
+
+    private void expireCalls(long nowNanos) {
+        List<Call> expiredCalls = new ArrayList<>();
+        long earliestNanos = NEVER;
+        for (Call call : listCalls()) {
+            if (call.deadlineNanos <= nowNanos) {
+                expiredCalls.add(call);
+            } else {
+                earliestNanos = Math.min(earliestNanos, call.deadlineNanos);
+            }
+        }
+        nextDeadlineNanos = Math.max(earliestNanos, nowNanos + DEADLINE_GRANULARITY_NANOS);
+        if (!expiredCalls.isEmpty()) {
+            failCalls(
+                    expiredCalls,
+                    Failures.create(
+                            FailureCode.UNAVAILABLE,
+                            "timeout elapsed for namespace '" + name + "': " + locator.describeProblem()));
+        }
+    }
+
+    /** Removes all {@code calls} before the first completion runs, so that no completion can cause one to be sent. */
+    private void failCalls(List<Call> calls, Failure failure) {
+        for (Call call : calls) {
+            call.outcomeUnknown |= call.kind == Call.Kind.WRITE && call.requestId != 0;
+            endAttempt(call);
+            removeCall(call);
+        }
+        for (Call call : calls) {
+            call.completion.onFailure(call.outcomeUnknown ? Failures.toOutcomeUnknown(failure) : failure);
+        }
+    }
+
+    /** Stops waiting for the attempt in flight, if there is one. */
+    private void endAttempt(Call call) {
+        if (call.requestId != 0) {
+            if (call.kind == Call.Kind.STREAM) {
+                sendStreamControl(call, Request.newBuilder().setCancelStream(Empty.getDefaultInstance()));
+            }
+            releaseAttempt(call, Objects.requireNonNull(call.queue));
+        }
+    }
+
+    private void releaseAttempt(Call call, CallQueue queue) {
+        Objects.requireNonNull(locator.getPrimary()).releaseRequest(call.requestId);
+        queue.markAttemptEnded(call);
+    }
+
+    private void sendStreamControl(Call call, Request.Builder request) {
+        Objects.requireNonNull(locator.getPrimary())
+                .sendMessage(
+                        request.setId(call.requestId).setGroupId(getGroupId()).build());
+    }
+
+    private void removeCall(Call call) {
+        if (call.queue != null) {
+            call.queue.remove(call);
+        }
+        if (call.admitted) {
+            call.admitted = false;
+            core.releaseCall();
+        }
+    }
+
+    boolean hasPendingCalls() {
+        return !(reads.isEmpty() && writes.getQueue().isEmpty() && renewals.isEmpty());
+    }
+
+    private boolean hasAttemptsInFlight() {
+        return reads.getInFlightCount() + writes.getQueue().getInFlightCount() + renewals.getInFlightCount() > 0;
+    }
+
+    private List<Call> listCalls() {
+        List<Call> calls = new ArrayList<>();
+        renewals.collectCalls(calls);
+        writes.getQueue().collectCalls(calls);
+        reads.collectCalls(calls);
+        establishedStreams.collectCalls(calls);
+        return calls;
+    }
+
+    private Failure createGroupEndedFailure(long groupId) {
+        return Failures.create(
+                FailureCode.NAMESPACE_NOT_FOUND,
+                "group " + groupId + " of namespace '" + name + "' was deleted or replaced");
+    }
+}

@@ -1,0 +1,382 @@
+package io.viewstamp.client.core;
+
+import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.Durations.NEVER;
+import static io.viewstamp.client.core.Durations.SECOND_NANOS;
+
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.RouteMember;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which node is the primary of one namespace.
+ *
+ * <p>A <em>search</em> starts when the primary is unknown, disconnected or silent, or rejects a call without naming a
+ * newer route. It asks the other members in rounds, with one open probe per member, and ends when a newer route
+ * arrives or the primary answers. Attempts on a silent primary stay open meanwhile, as it may only be slow.
+ */
+final class PrimaryLocator {
+    private static final long INITIAL_RETRY_DELAY_NANOS = 5 * MILLISECOND_NANOS;
+    private static final long MAX_RETRY_DELAY_NANOS = 500 * MILLISECOND_NANOS;
+
+    /** The longest delay between rounds during the time that a failover normally takes. */
+    private static final long FAILOVER_ROUND_DELAY_NANOS = 60 * MILLISECOND_NANOS;
+
+    /** A search that is this old has outlasted a normal failover, and doubts the route itself. */
+    private static final long LONG_SEARCH_NANOS = SECOND_NANOS;
+
+    private static final long PROBE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
+
+    private final ClientCore core;
+    private final NamespaceChannel channel;
+    private final List<Probe> probes = new ArrayList<>(0);
+    private @Nullable Route route;
+    private @Nullable NodeConnection primary;
+    private @Nullable ResolveCall resolveCall;
+
+    /** Group ids increase, so no group with an id up to this one can have the namespace's name any more. */
+    private long retiredGroupId;
+
+    /** Since when calls have waited for the primary without any answer. */
+    private long waitingSinceNanos = NEVER;
+
+    private long searchStartNanos = NEVER;
+    private boolean searchCausedBySilence;
+    private long nextRoundNanos;
+    private int roundCount;
+    private long nextResolveNanos;
+    private long retryNanos;
+    private int rejectionCount;
+    private @Nullable String lastProblem;
+
+    PrimaryLocator(ClientCore core, NamespaceChannel channel) {
+        this.core = core;
+        this.channel = channel;
+    }
+
+    long getGroupId() {
+        return route == null ? 0 : route.getGroupId();
+    }
+
+    @Nullable
+    NodeConnection getPrimary() {
+        return primary;
+    }
+
+    List<String> listMemberAddresses() {
+        return route == null
+                ? List.of()
+                : route.getMembersList().stream()
+                        .map(RouteMember::getAddress)
+                        .filter(address -> !address.isEmpty())
+                        .toList();
+    }
+
+    void setLastProblem(String problem) {
+        lastProblem = problem;
+    }
+
+    String describeProblem() {
+        if (route == null && resolveCall != null) {
+            return resolveCall.describeProblem();
+        }
+        if (lastProblem != null) {
+            return lastProblem;
+        }
+        return primary == null ? "no primary is known" : "no response from node " + primary.getAddress();
+    }
+
+    /** Returns the connection on which to send now. If there is none, arranges for the channel to try again. */
+    @Nullable
+    NodeConnection acquirePrimary(long nowNanos) {
+        if (route == null) {
+            startResolve(nowNanos);
+            return null;
+        }
+        if (waitingSinceNanos == NEVER) {
+            waitingSinceNanos = nowNanos;
+        }
+        if (primary == null || primary.isSuspected()) {
+            startSearch(nowNanos);
+        }
+        core.wakeAt(getNextTimerNanos(nowNanos));
+        if (primary == null) {
+            return null;
+        }
+        if (nowNanos < retryNanos) {
+            core.wakeAt(retryNanos);
+            return null;
+        }
+        primary.retain();
+        return primary.ensureConnected(nowNanos) ? primary : null;
+    }
+
+    /** Notes an answer that only a serving primary gives. */
+    void onPrimaryServing(boolean attemptsInFlight, long nowNanos) {
+        waitingSinceNanos = attemptsInFlight ? nowNanos : NEVER;
+        rejectionCount = 0;
+        if (searchStartNanos != NEVER) {
+            if (searchCausedBySilence) {
+                core.raiseSilenceTimeout(nowNanos);
+            }
+            endSearch();
+            lastProblem = null;
+            core.wakeAt(getNextTimerNanos(nowNanos));
+        }
+    }
+
+    void onRejected(Failure failure, long nowNanos) {
+        lastProblem = failure.getMessage();
+        // All rejections during one delay count as one. A newer route cancels the delay and the search.
+        if (nowNanos >= retryNanos) {
+            retryNanos = nowNanos
+                    + Integer.toUnsignedLong(failure.getRetryDelayMillis()) * MILLISECOND_NANOS
+                    + core.computeBackoffNanos(INITIAL_RETRY_DELAY_NANOS, rejectionCount++, MAX_RETRY_DELAY_NANOS);
+        }
+        startSearch(nowNanos);
+        if (failure.hasRoute()) {
+            offerRoute(failure.getRoute(), nowNanos);
+        }
+    }
+
+    void onConnectionChanged(NodeConnection connection) {
+        long nowNanos = core.getNowNanos();
+        Failure failure = connection.getLastFailure();
+        if (failure == null) {
+            probes.forEach(probe -> probe.sendIfConnected(nowNanos));
+            return;
+        }
+        probes.removeIf(probe -> probe.connection == connection);
+        if (connection == primary) {
+            lastProblem = failure.getMessage();
+            if (searchCausedBySilence) {
+                endSearch();
+            }
+            channel.abandonAttempts();
+        }
+    }
+
+    /** Runs only while the channel has pending calls. */
+    void onTimer(long nowNanos) {
+        if (route == null) {
+            return;
+        }
+        if (searchStartNanos == NEVER && nowNanos >= getNextTimerNanos(nowNanos)) {
+            startSearch(nowNanos);
+            searchCausedBySilence = true;
+        }
+        if (searchStartNanos != NEVER && nowNanos >= nextRoundNanos) {
+            runSearchRound(nowNanos);
+        }
+        core.wakeAt(getNextTimerNanos(nowNanos));
+    }
+
+    void offerRoute(Route offered, long nowNanos) {
+        Route current = route;
+        if (offered.getGroupId() <= retiredGroupId
+                || offered.getGroupId() < getGroupId()
+                || !(offered.getNamespace().equals(channel.getName()) || offered.getGroupId() == getGroupId())) {
+            return;
+        }
+        if (current == null) {
+            adoptRoute(offered, nowNanos);
+        } else if (offered.getGroupId() > current.getGroupId()) {
+            retireGroup();
+            offerRoute(offered, nowNanos);
+        } else {
+            int order = offered.getEpoch() != current.getEpoch()
+                    ? Long.compare(offered.getEpoch(), current.getEpoch())
+                    : Long.compare(offered.getView(), current.getView());
+            if (order > 0) {
+                adoptRoute(offered, nowNanos);
+            } else if (order == 0 && searchStartNanos != NEVER) {
+                // Addresses change without a new view. The search keeps its pace, as members may disagree about them.
+                installRoute(
+                        offered.getPrimary().isEmpty()
+                                ? offered.toBuilder()
+                                        .setPrimary(current.getPrimary())
+                                        .build()
+                                : offered);
+            }
+        }
+    }
+
+    /** Forgets the current group, which is sealed, deleted or replaced. */
+    void retireGroup() {
+        Runnable failDetachedCalls = channel.detachFromGroup();
+        retiredGroupId = getGroupId();
+        route = null;
+        primary = null;
+        endSearch();
+        failDetachedCalls.run();
+    }
+
+    private void adoptRoute(Route newRoute, long nowNanos) {
+        if (primary != null && searchCausedBySilence) {
+            primary.suspectIfSilentSince(searchStartNanos);
+        }
+        installRoute(newRoute);
+        endSearch();
+        retryNanos = 0;
+        rejectionCount = 0;
+        waitingSinceNanos = channel.hasPendingCalls() ? nowNanos : NEVER;
+        core.wakeAt(getNextTimerNanos(nowNanos));
+    }
+
+    private void installRoute(Route newRoute) {
+        Route.Builder merged = newRoute.toBuilder();
+        for (int index = 0; index < newRoute.getMembersCount(); index++) {
+            RouteMember member = newRoute.getMembers(index);
+            if (member.getAddress().isEmpty() && route != null) {
+                merged.setMembers(index, member.toBuilder().setAddress(findAddress(route, member.getNode())));
+            }
+        }
+        route = merged.build();
+        String address = findAddress(route, route.getPrimary());
+        NodeConnection newPrimary = address.isEmpty() ? null : core.getConnection(address);
+        if (newPrimary != primary) {
+            channel.abandonAttempts();
+            primary = newPrimary;
+        }
+    }
+
+    private static String findAddress(Route route, String node) {
+        return route.getMembersList().stream()
+                .filter(member -> member.getNode().equals(node))
+                .map(RouteMember::getAddress)
+                .findFirst()
+                .orElse("");
+    }
+
+    private long getNextTimerNanos(long nowNanos) {
+        if (searchStartNanos != NEVER) {
+            return nextRoundNanos;
+        }
+        return waitingSinceNanos == NEVER ? NEVER : waitingSinceNanos + core.getSilenceTimeoutNanos(nowNanos);
+    }
+
+    private void startSearch(long nowNanos) {
+        if (searchStartNanos == NEVER) {
+            searchStartNanos = nowNanos;
+            nextRoundNanos = nowNanos;
+            nextResolveNanos = nowNanos + LONG_SEARCH_NANOS / 2;
+            roundCount = 0;
+            core.wakeAt(nowNanos);
+        }
+    }
+
+    private void endSearch() {
+        searchStartNanos = NEVER;
+        searchCausedBySilence = false;
+        probes.forEach(Probe::cancel);
+        probes.clear();
+        if (resolveCall != null) {
+            resolveCall.cancel();
+            resolveCall = null;
+        }
+    }
+
+    private void runSearchRound(long nowNanos) {
+        for (Probe probe : List.copyOf(probes)) {
+            if (nowNanos - probe.createdNanos >= PROBE_TIMEOUT_NANOS) {
+                probe.cancel();
+                probes.remove(probe);
+            }
+        }
+        for (String address : listMemberAddresses()) {
+            NodeConnection connection = core.getConnection(address);
+            if (connection != primary && probes.stream().noneMatch(probe -> probe.connection == connection)) {
+                Probe probe = new Probe(connection, nowNanos);
+                probes.add(probe);
+                probe.sendIfConnected(nowNanos);
+            }
+        }
+        if (nowNanos >= nextResolveNanos) {
+            startResolve(nowNanos);
+        }
+        long searchAgeNanos = nowNanos - searchStartNanos;
+        long maxDelayNanos = Math.min(Math.max(FAILOVER_ROUND_DELAY_NANOS, searchAgeNanos / 8), MAX_RETRY_DELAY_NANOS);
+        // Nodes notice a broken connection within milliseconds, but silence only after their own timeout.
+        long initialDelayNanos = searchCausedBySilence ? maxDelayNanos : INITIAL_RETRY_DELAY_NANOS;
+        nextRoundNanos = nowNanos + core.computeBackoffNanos(initialDelayNanos, roundCount++, maxDelayNanos);
+    }
+
+    /** Asks any node for the route: at first use, and when all known members may have moved. */
+    private void startResolve(long nowNanos) {
+        if (resolveCall != null) {
+            return;
+        }
+        nextResolveNanos = nowNanos + LONG_SEARCH_NANOS;
+        Completion completion = Completion.of(
+                response -> {
+                    resolveCall = null;
+                    channel.offerRoute(response.getRoute());
+                },
+                failure -> {
+                    resolveCall = null;
+                    lastProblem = failure.getMessage();
+                    if (route == null && failure.getCode() != FailureCode.UNAVAILABLE) {
+                        channel.failAllCalls(failure);
+                    }
+                    channel.sendCalls();
+                });
+        resolveCall = new ResolveCall(core, channel.getName(), retiredGroupId, route == null, completion);
+        resolveCall.start();
+    }
+
+    /** One locate_primary request. A member may hold it until its view change ends. */
+    private final class Probe implements RequestTable.Receiver {
+        private final NodeConnection connection;
+        private final long createdNanos;
+        private long requestId;
+
+        Probe(NodeConnection connection, long createdNanos) {
+            this.connection = connection;
+            this.createdNanos = createdNanos;
+        }
+
+        void sendIfConnected(long nowNanos) {
+            if (requestId == 0 && connection.ensureConnected(nowNanos)) {
+                Request.Builder request =
+                        Request.newBuilder().setGroupId(getGroupId()).setLocatePrimary(Empty.getDefaultInstance());
+                requestId = connection.sendRequest(request, this, nowNanos);
+            }
+        }
+
+        void cancel() {
+            connection.releaseRequest(requestId);
+        }
+
+        @Override
+        public void onResponse(Response response, long nowNanos) {
+            cancel();
+            probes.remove(this);
+            Route offered = response.hasFailure() ? response.getFailure().getRoute() : response.getRoute();
+            if (response.getFailure().getCode() == FailureCode.NAMESPACE_NOT_FOUND) {
+                retireGroup();
+            } else if (response.hasRoute() && isPrimaryOfEarlierView(offered, nowNanos)) {
+                adoptRoute(offered, nowNanos);
+            } else {
+                offerRoute(offered, nowNanos);
+            }
+            channel.sendCalls();
+        }
+
+        /** An isolated member can report a view that never forms, while the majority serves in an earlier one. */
+        private boolean isPrimaryOfEarlierView(Route offered, long nowNanos) {
+            return route != null
+                    && nowNanos - searchStartNanos >= LONG_SEARCH_NANOS
+                    && offered.getGroupId() == route.getGroupId()
+                    && offered.getEpoch() == route.getEpoch()
+                    && offered.getView() < route.getView()
+                    && findAddress(offered, offered.getPrimary()).equals(connection.getAddress());
+        }
+    }
+}

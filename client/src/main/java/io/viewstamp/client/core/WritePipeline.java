@@ -1,0 +1,141 @@
+package io.viewstamp.client.core;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the writes to one group and decides which to send. The group executes them in number order and once each.
+ *
+ * <p>After a rejection, later writes in flight can only be answered with OUT_OF_ORDER. The pipeline therefore sends
+ * nothing until they have been answered, and then resends all of them in order.
+ */
+final class WritePipeline {
+    private final CallQueue queue = new CallQueue();
+
+    /** 0 while unregistered. */
+    private long clientId;
+
+    private long nextRequestNumber = 1;
+    private boolean draining;
+
+    /** True for the failures that the state machine stores as the result of a request number. */
+    static boolean isExecutedResult(FailureCode code) {
+        return switch (code) {
+            case FENCED,
+                    QUOTA_EXCEEDED,
+                    SESSION_NOT_FOUND,
+                    NOT_FOUND,
+                    ALREADY_EXISTS,
+                    COMPACTED,
+                    FUTURE_REVISION,
+                    FAILED_PRECONDITION,
+                    INVALID_ARGUMENT,
+                    LIMIT_EXCEEDED -> true;
+            default -> false;
+        };
+    }
+
+    static Request.Builder createRegistration() {
+        return Request.newBuilder()
+                .setWrite(Write.newBuilder()
+                        .setCommand(Command.newBuilder().setRegisterClient(Empty.getDefaultInstance())));
+    }
+
+    CallQueue getQueue() {
+        return queue;
+    }
+
+    boolean needsRegistration() {
+        return clientId == 0 && !queue.isEmpty();
+    }
+
+    void setClientId(long clientId) {
+        this.clientId = clientId;
+    }
+
+    void drainAndResend() {
+        draining = true;
+    }
+
+    @Nullable
+    Call peekSendable(ClientCore core, long nowNanos) {
+        if (clientId == 0 || (draining && queue.getInFlightCount() > 0)) {
+            return null;
+        }
+        if (draining) {
+            draining = false;
+            queue.rewind();
+        }
+        Call call = queue.peekSendable(core, nowNanos);
+        boolean outsideWindow = call != null
+                && call.requestNumber == 0
+                && nextRequestNumber - getLowestPendingNumber() >= Limits.MAX_PENDING_WRITES_PER_CLIENT;
+        return outsideWindow ? null : call;
+    }
+
+    /** Builds an attempt of {@code call}. Numbering at the first attempt leaves no gap for a write that is never sent. */
+    Request.Builder createAttempt(Call call) {
+        if (call.requestNumber == 0) {
+            call.requestNumber = nextRequestNumber++;
+        }
+        return createRequest(call.requestNumber, Objects.requireNonNull(call.command));
+    }
+
+    /** Returns the request that frees the client-table entry, or null if there is none or writes still need it. */
+    Request.@Nullable Builder createUnregistration() {
+        return clientId == 0 || !queue.isEmpty()
+                ? null
+                : createRequest(
+                        nextRequestNumber,
+                        Command.newBuilder()
+                                .setUnregisterClient(Empty.getDefaultInstance())
+                                .build());
+    }
+
+    /**
+     * Gives up the client id, which is void. Ends all attempts, and returns the writes that may have executed under it;
+     * the caller must fail those. The others are sent again under the next client id.
+     */
+    List<Call> discardClientId(Consumer<Call> endAttempt) {
+        List<Call> uncertainWrites = new ArrayList<>();
+        // No write executes while a lower pending number has not, so one definite rejection covers all later writes.
+        boolean followsRejectedWrite = false;
+        for (Call call = queue.getHead(); call != null; call = call.next) {
+            boolean inFlight = call.requestId != 0;
+            followsRejectedWrite |= !inFlight && !call.outcomeUnknown;
+            call.outcomeUnknown |= inFlight && !followsRejectedWrite;
+            endAttempt.accept(call);
+            call.requestNumber = 0;
+            if (call.outcomeUnknown) {
+                uncertainWrites.add(call);
+            }
+        }
+        clientId = 0;
+        nextRequestNumber = 1;
+        draining = true;
+        return uncertainWrites;
+    }
+
+    private Request.Builder createRequest(long requestNumber, Command command) {
+        return Request.newBuilder()
+                .setWrite(Write.newBuilder()
+                        .setClientId(clientId)
+                        .setRequestNumber(requestNumber)
+                        .setLowestPendingNumber(getLowestPendingNumber())
+                        .setCommand(command));
+    }
+
+    private long getLowestPendingNumber() {
+        Call head = queue.getHead();
+        return head == null || head.requestNumber == 0 ? nextRequestNumber : head.requestNumber;
+    }
+}

@@ -1,0 +1,183 @@
+package io.viewstamp.client.internal;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.spi.ClientLoop;
+import io.viewstamp.protocol.CampaignRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Failure;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One campaign of one session, from the campaign command to the acknowledged resignation.
+ *
+ * <p>A session's candidacies in one election run strictly one after another. The campaign's result is therefore free
+ * of earlier grants, and a grant on the stream belongs to this candidacy only if it is newer than that result.
+ */
+final class Candidacy implements DefaultLeadership.Holder {
+    private final DefaultSession session;
+    private final String election;
+    private final ByteString value;
+    private final Consumer<Leadership> onElected;
+    private final Consumer<Failure> onFailure;
+    private final BooleanSupplier isFutureDone;
+    private final Signal finished = new Signal();
+
+    /** The revision of the campaign's result; -1 until it has arrived. */
+    private long campaignRevision = -1;
+
+    /** The greatest token reported; until the campaign's result arrives it may be a predecessor's. */
+    private long token;
+
+    private @Nullable DefaultLeadership leadership;
+    private ClientLoop.@Nullable Timer timeoutTimer;
+
+    /** True once the application has its answer. */
+    private boolean answered;
+
+    private boolean withdrawing;
+
+    Candidacy(
+            DefaultSession session,
+            String election,
+            ByteString value,
+            Consumer<Leadership> onElected,
+            Consumer<Failure> onFailure,
+            BooleanSupplier isFutureDone) {
+        this.session = session;
+        this.election = election;
+        this.value = value;
+        this.onElected = onElected;
+        this.onFailure = onFailure;
+        this.isFutureDone = isFutureDone;
+    }
+
+    Signal getFinished() {
+        return finished;
+    }
+
+    boolean isActive() {
+        return !withdrawing && (leadership == null ? !isFutureDone.getAsBoolean() : leadership.isLeader());
+    }
+
+    void startAfter(@Nullable Candidacy previous) {
+        if (previous == null) {
+            sendCampaign();
+        } else {
+            previous.withdraw();
+            previous.finished.addListener(failure -> sendCampaign());
+        }
+    }
+
+    void withdrawAfter(long timeoutNanos, Runnable onTimeout) {
+        timeoutTimer = session.getContext()
+                .getCore()
+                .getLoop()
+                .schedule(
+                        () -> {
+                            withdraw();
+                            onTimeout.run();
+                        },
+                        timeoutNanos);
+    }
+
+    void onGrant(long grantToken) {
+        if (grantToken > Math.max(token, campaignRevision)) {
+            token = grantToken;
+            deliverGrant();
+        }
+    }
+
+    /** Hands the grant to the application, unless it must wait for the campaign's result or for a renewal. */
+    void deliverGrant() {
+        if (!answered && campaignRevision >= 0 && token != 0 && session.canLead()) {
+            markAnswered();
+            leadership = new DefaultLeadership(
+                    session,
+                    new FencingToken(election, token),
+                    session.getContext().createSerialExecutor(),
+                    this);
+            onElected.accept(leadership);
+        }
+    }
+
+    void loseLeadership(LossReason reason) {
+        if (leadership != null) {
+            leadership.lose(reason);
+        }
+    }
+
+    /** Fails the campaign if the application is still waiting. */
+    void fail(Failure failure) {
+        if (!answered) {
+            withdraw();
+            onFailure.accept(failure);
+        }
+    }
+
+    void withdraw() {
+        if (!withdrawing) {
+            withdrawing = true;
+            markAnswered();
+            loseLeadership(LossReason.RESIGNED);
+            if (campaignRevision >= 0) {
+                session.resign(election, 0, finished);
+            }
+        }
+    }
+
+    @Override
+    public void release(Signal released) {
+        withdraw();
+        finished.addListener(released::fire);
+    }
+
+    @Override
+    public boolean resignsImmediately() {
+        return true;
+    }
+
+    private void markAnswered() {
+        answered = true;
+        if (timeoutTimer != null) {
+            timeoutTimer.cancel();
+            timeoutTimer = null;
+        }
+    }
+
+    private void sendCampaign() {
+        if (withdrawing) {
+            finished.fire(null);
+            return;
+        }
+        session.openGrantStream();
+        CampaignRequest.Builder request = CampaignRequest.newBuilder()
+                .setElection(election)
+                .setSession(session.getReference())
+                .setValue(value);
+        session.executeUntilAnswered(
+                Command.newBuilder().setCampaign(request).build(), this::onCampaignResult, failure -> {
+                    fail(failure);
+                    finished.fire(null);
+                });
+    }
+
+    private void onCampaignResult(CommandResult result) {
+        campaignRevision = result.getRevision();
+        if (result.getLeader().getSessionId() == session.getId()) {
+            token = result.getLeader().getToken();
+        } else if (token <= campaignRevision) {
+            token = 0;
+        }
+        if (withdrawing) {
+            session.resign(election, 0, finished);
+        } else {
+            deliverGrant();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.viewstamp.client.internal;
+
+import io.viewstamp.client.core.ClientCore;
+import io.viewstamp.client.core.Failures;
+import io.viewstamp.client.spi.ClientLoop;
+import io.viewstamp.protocol.FailureCode;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The core of one client, and the executors that keep application code off its loop. */
+final class ClientContext {
+    private final ClientCore core;
+    private final Executor futureExecutor;
+    private final Executor listenerExecutor;
+
+    ClientContext(ClientCore core, @Nullable Executor callbackExecutor) {
+        this.core = core;
+        this.futureExecutor = callbackExecutor == null ? DefaultPools.FUTURES : addFallback(callbackExecutor);
+        this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : futureExecutor;
+    }
+
+    ClientCore getCore() {
+        return core;
+    }
+
+    long getNowNanos() {
+        return core.getNowNanos();
+    }
+
+    void runOnLoop(Runnable task) {
+        core.getLoop().execute(task);
+    }
+
+    /** Returns the executor for the future of the operation being started; null if a blocking call will wait for it. */
+    @Nullable
+    Executor getResultExecutor() {
+        return Blocking.isStartingCall() ? null : futureExecutor;
+    }
+
+    /** Creates a future that outlives the operation being started. */
+    VoidFuture createEventFuture() {
+        return new VoidFuture(listenerExecutor);
+    }
+
+    SerialExecutor createSerialExecutor() {
+        return new SerialExecutor(listenerExecutor);
+    }
+
+    /**
+     * Runs {@code operation} on the loop and returns a future of the signal that it returns. The operation continues
+     * after {@code timeoutNanos}, but the future fails with an unknown outcome.
+     */
+    VoidFuture runWithTimeout(String description, long timeoutNanos, Supplier<Signal> operation) {
+        VoidFuture future = new VoidFuture(getResultExecutor());
+        runOnLoop(() -> {
+            ClientLoop.Timer timer = core.getLoop()
+                    .schedule(
+                            () -> future.fail(Failures.create(
+                                    FailureCode.OUTCOME_UNKNOWN,
+                                    "timeout elapsed before " + description + " was confirmed")),
+                            timeoutNanos);
+            operation.get().addListener(failure -> {
+                timer.cancel();
+                future.finish(failure);
+            });
+        });
+        return future;
+    }
+
+    /** A callback must run even if the application has shut its executor down, or its caller would wait forever. */
+    private static Executor addFallback(Executor executor) {
+        return task -> {
+            try {
+                executor.execute(task);
+            } catch (RejectedExecutionException e) {
+                DefaultPools.LISTENERS.execute(task);
+            }
+        };
+    }
+
+    /** Shared by all clients and created on first use. */
+    private static final class DefaultPools {
+        /** Bounded, because completions are frequent. It adds a thread while one waits for another future. */
+        static final Executor FUTURES = new ForkJoinPool(
+                Math.max(8, Runtime.getRuntime().availableProcessors()),
+                pool -> {
+                    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+                    thread.setName("viewstamp-client-future");
+                    return thread;
+                },
+                null,
+                true);
+
+        /** At most one thread per listener, so that no blocked listener delays another's report of a loss. */
+        static final Executor LISTENERS = Executors.newCachedThreadPool(task -> {
+            Thread thread = new Thread(task, "viewstamp-client-listener");
+            thread.setDaemon(true);
+            return thread;
+        });
+    }
+}

@@ -1,0 +1,76 @@
+package io.viewstamp.client.internal;
+
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.client.spi.IoThreads;
+import io.viewstamp.protocol.Failure;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** A future that completes on the callback executor and refuses to block an I/O thread. */
+class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+    /** Null to complete on the calling thread. */
+    private final @Nullable Executor executor;
+
+    ClientFuture(@Nullable Executor executor) {
+        this.executor = executor;
+    }
+
+    final void succeed(T value) {
+        if (executor == null) {
+            complete(value);
+        } else {
+            executor.execute(() -> complete(value));
+        }
+    }
+
+    final void fail(Failure failure) {
+        if (executor == null) {
+            completeExceptionally(ViewstampException.from(failure));
+        } else {
+            executor.execute(() -> completeExceptionally(ViewstampException.from(failure)));
+        }
+    }
+
+    /** Runs {@code action} if this future fails, which includes cancellation and {@link #orTimeout}. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The derived future only repeats this one's failure.
+    final void runOnFailure(Runnable action) {
+        whenComplete((value, error) -> {
+            if (error != null) {
+                action.run();
+            }
+        });
+    }
+
+    @Override
+    public final <U extends @Nullable Object> CompletableFuture<U> newIncompleteFuture() {
+        return new ClientFuture<U>(null);
+    }
+
+    @Override
+    public final T join() {
+        checkWaitAllowed();
+        return super.join();
+    }
+
+    @Override
+    public final T get() throws InterruptedException, ExecutionException {
+        checkWaitAllowed();
+        return super.get();
+    }
+
+    @Override
+    public final T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        checkWaitAllowed();
+        return super.get(timeout, unit);
+    }
+
+    private void checkWaitAllowed() {
+        if (!isDone()) {
+            IoThreads.checkBlockingAllowed();
+        }
+    }
+}

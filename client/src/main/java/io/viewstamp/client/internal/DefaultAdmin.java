@@ -1,0 +1,120 @@
+package io.viewstamp.client.internal;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.Admin;
+import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.Entry;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.Page;
+import io.viewstamp.client.core.AdminCall;
+import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.Failures;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FinishRestoreRequest;
+import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.Route;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Sends administrative requests, and composes backup and restore from them. Immutable. */
+final class DefaultAdmin implements Admin {
+    private static final int BACKUP_PAGE_KEY_COUNT = 2000;
+
+    private final DefaultClient client;
+    private final ClientContext context;
+    private final long timeoutNanos;
+
+    DefaultAdmin(DefaultClient client, ClientContext context, long timeoutNanos) {
+        this.client = client;
+        this.context = context;
+        this.timeoutNanos = timeoutNanos;
+    }
+
+    @Override
+    public Admin withTimeout(Duration timeout) {
+        return new DefaultAdmin(client, context, Durations.toPositiveNanos("timeout", timeout));
+    }
+
+    @Override
+    public CompletableFuture<AdminResponse> callAsync(AdminRequest request) {
+        ResponseFuture<AdminResponse> future = new ResponseFuture<>(context, response -> {
+            if (response.getAdmin().hasRoute()) {
+                // The new namespace is usable at once, before gossip has spread its route.
+                Route route = response.getAdmin().getRoute();
+                client.getHandle(route.getNamespace()).getRaw().getChannel().offerRoute(route);
+            }
+            return response.getAdmin();
+        });
+        Failure failure = Failures.checkRequestSize(request);
+        if (failure != null) {
+            future.fail(failure);
+            return future;
+        }
+        long deadlineNanos = context.getNowNanos() + timeoutNanos;
+        context.runOnLoop(() -> new AdminCall(context.getCore(), request, deadlineNanos, future).start());
+        return future;
+    }
+
+    @Override
+    public BackupProgress backupNamespace(String name, OutputStream output, Consumer<BackupProgress> progress)
+            throws IOException {
+        Namespace namespace = client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+        Page page = namespace.getRange(KeyRange.all(), BACKUP_PAGE_KEY_COUNT);
+        Namespace snapshot = namespace.atRevision(page.revision());
+        BackupFile.Writer writer = new BackupFile.Writer(output, page.revision());
+        while (true) {
+            for (Entry entry : page.entries()) {
+                if (entry.sessionId() == 0) {
+                    writer.writeEntry(entry);
+                }
+            }
+            progress.accept(writer.getProgress());
+            if (!page.hasMore()) {
+                return writer.finish();
+            }
+            ByteString lastKey = page.entries().get(page.entries().size() - 1).key();
+            page = snapshot.getRange(KeyRange.all().startAfter(lastKey), BACKUP_PAGE_KEY_COUNT);
+        }
+    }
+
+    @Override
+    public BackupProgress restoreNamespace(String name, int replicaCount, Path file, Consumer<BackupProgress> progress)
+            throws IOException {
+        BackupProgress total = BackupFile.readBlocks(file, (block, blockProgress) -> {});
+        progress.accept(new BackupProgress(total.revision(), 0, 0));
+        // A backup has no quota. One that nearly fills the default gets room for the accounting overhead and growth.
+        long requiredBytes = 2 * total.byteCount() + 256 * total.keyCount();
+        long groupId = createNamespace(CreateNamespaceRequest.newBuilder()
+                        .setNamespace(name)
+                        .setReplicaCount(replicaCount)
+                        .setQuotaBytes(requiredBytes > Limits.DEFAULT_QUOTA_BYTES ? requiredBytes : 0)
+                        .setRestore(true)
+                        .build())
+                .getGroupId();
+        BackupProgress imported = BackupFile.readBlocks(file, (block, blockProgress) -> {
+            call(AdminRequest.newBuilder()
+                    .setImportKeys(
+                            ImportKeysRequest.newBuilder().setGroupId(groupId).setKeys(block)));
+            progress.accept(blockProgress);
+        });
+        if (!imported.equals(total)) {
+            throw new IOException(
+                    "backup file " + file + " changed during the restore: " + total + " became " + imported);
+        }
+        call(AdminRequest.newBuilder()
+                .setFinishRestore(FinishRestoreRequest.newBuilder()
+                        .setNamespace(name)
+                        .setGroupId(groupId)
+                        .setBackupRevision(total.revision())));
+        return total;
+    }
+}

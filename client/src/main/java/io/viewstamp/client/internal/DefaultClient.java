@@ -1,0 +1,98 @@
+package io.viewstamp.client.internal;
+
+import io.viewstamp.client.Admin;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.core.ClientCore;
+import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.Failures;
+import io.viewstamp.client.core.NamespaceChannel;
+import io.viewstamp.client.spi.ClientLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the namespace handles and closes them in order. */
+public final class DefaultClient implements ViewstampClient {
+    /** Sessions that cannot be closed in this time expire by themselves. */
+    private static final long CLOSE_TIMEOUT_NANOS = 5 * Durations.SECOND_NANOS;
+
+    private final ClientContext context;
+    private final long timeoutNanos;
+
+    /** Sorted, so that closing is deterministic. */
+    private final Map<String, DefaultNamespace> namespaces = new ConcurrentSkipListMap<>();
+
+    private final Signal closed = new Signal();
+
+    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor) {
+        this.context = new ClientContext(core, callbackExecutor);
+        this.timeoutNanos =
+                Durations.toPositiveNanos("timeout", core.getSettings().timeout());
+    }
+
+    @Override
+    public Namespace getNamespace(String name) {
+        return getHandle(name);
+    }
+
+    DefaultNamespace getHandle(String name) {
+        return namespaces.computeIfAbsent(name, key -> {
+            NamespaceChannel channel = new NamespaceChannel(context.getCore(), key);
+            return new DefaultNamespace(
+                    new DefaultRawNamespace(context, channel, timeoutNanos), new SessionKeeper(context, channel));
+        });
+    }
+
+    @Override
+    public Admin getAdmin() {
+        return new DefaultAdmin(this, context, timeoutNanos);
+    }
+
+    @Override
+    public CompletableFuture<Void> closeAsync() {
+        VoidFuture future = new VoidFuture(context.getResultExecutor());
+        context.runOnLoop(() -> {
+            ClientLoop.Timer timer = context.getCore()
+                    .getLoop()
+                    .schedule(() -> shutDown(false), Math.min(timeoutNanos, CLOSE_TIMEOUT_NANOS));
+            List<DefaultSession> sessions = listSessions();
+            AtomicInteger remainingCount = new AtomicInteger(sessions.size() + 1);
+            Runnable countDown = () -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                    // A separate task, because a session's last completion runs inside the core.
+                    context.runOnLoop(() -> shutDown(true));
+                }
+            };
+            sessions.forEach(session -> session.startClose().addListener(failure -> countDown.run()));
+            countDown.run();
+            closed.addListener(failure -> {
+                timer.cancel();
+                future.finish(null);
+            });
+        });
+        return future;
+    }
+
+    @Override
+    public void abort() {
+        context.runOnLoop(() -> shutDown(false));
+    }
+
+    private List<DefaultSession> listSessions() {
+        return namespaces.values().stream()
+                .flatMap(namespace -> namespace.getSessionKeeper().listSessions().stream())
+                .toList();
+    }
+
+    private void shutDown(boolean unregister) {
+        listSessions().forEach(session -> session.end(LossReason.RESIGNED, Failures.CLIENT_CLOSED));
+        context.getCore().close(unregister);
+        closed.fire(null);
+    }
+}

@@ -1,0 +1,169 @@
+package io.viewstamp.client.internal;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.ProclaimRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** One grant. The first thread that finds it invalid records the loss, so {@link #isLeader} never turns true again. */
+final class DefaultLeadership implements Leadership {
+    /** The candidacy or shard membership that received the grant. */
+    interface Holder {
+        /** Runs on the listener executor, after the loss callbacks. */
+        default void stopWork() {}
+
+        /** Runs on the loop once the application has stopped; must cause {@code released} to fire. */
+        void release(Signal released);
+
+        /** True if an explicit resignation need not wait for the listeners, which may be its caller. */
+        boolean resignsImmediately();
+    }
+
+    private record Loss(LossReason reason, long timeNanos) {}
+
+    private final DefaultSession session;
+    private final ClientContext context;
+    private final FencingToken fencingToken;
+    private final SerialExecutor listenerExecutor;
+    private final Holder holder;
+    private final AtomicReference<@Nullable Loss> loss = new AtomicReference<>();
+    private final Signal released = new Signal();
+
+    /** Null once the loss has been reported. Guarded by this object's lock. */
+    private @Nullable List<Consumer<LossReason>> lossCallbacks = new ArrayList<>(0);
+
+    private boolean releaseStarted;
+
+    DefaultLeadership(
+            DefaultSession session, FencingToken fencingToken, SerialExecutor listenerExecutor, Holder holder) {
+        this.session = session;
+        this.context = session.getContext();
+        this.fencingToken = fencingToken;
+        this.listenerExecutor = listenerExecutor;
+        this.holder = holder;
+    }
+
+    @Override
+    public FencingToken getFencingToken() {
+        return fencingToken;
+    }
+
+    @Override
+    public boolean isLeader() {
+        LossReason reason = session.findLossReason(context.getNowNanos());
+        if (reason != null) {
+            requestLoss(reason);
+        }
+        return loss.get() == null;
+    }
+
+    @Override
+    public long getDeadlineNanos() {
+        long deadlineNanos = session.getDeadlineNanos();
+        return context.getCore()
+                .toLoopNanos(isLeader() ? deadlineNanos : getLoss().timeNanos());
+    }
+
+    @Override
+    public void onLost(Consumer<LossReason> callback) {
+        synchronized (this) {
+            if (lossCallbacks != null) {
+                lossCallbacks.add(callback);
+                return;
+            }
+        }
+        listenerExecutor.execute(() -> callback.accept(getLoss().reason()));
+    }
+
+    @Override
+    public CompletableFuture<Long> proclaimAsync(ByteString value) {
+        Command command = Command.newBuilder()
+                .setProclaim(ProclaimRequest.newBuilder()
+                        .setFence(fencingToken.toFence())
+                        .setValue(value))
+                .build();
+        return session.getNamespace()
+                .write(
+                        command,
+                        session.getGroupId(),
+                        response -> response.getWrite().getRevision());
+    }
+
+    @Override
+    public CompletableFuture<Void> resignAsync() {
+        requestLoss(LossReason.RESIGNED);
+        return session.runWithTimeout("the resignation from election '" + fencingToken.election() + "'", () -> {
+            if (holder.resignsImmediately()) {
+                startRelease();
+            }
+            return released;
+        });
+    }
+
+    @Override
+    public String toString() {
+        return "Leadership[election=" + fencingToken.election() + ", token=" + fencingToken.token() + "]";
+    }
+
+    /** Ends the leadership from any thread. */
+    void requestLoss(LossReason reason) {
+        if (recordLoss(reason)) {
+            try {
+                context.runOnLoop(this::reportLoss);
+            } catch (RejectedExecutionException e) {
+                // The application has shut the event loop down; isLeader() must still answer.
+                LoggerFactory.getLogger(DefaultLeadership.class).debug("cannot report the loss of {}", this, e);
+            }
+        }
+    }
+
+    /** Ends the leadership from the loop. */
+    void lose(LossReason reason) {
+        recordLoss(reason);
+        reportLoss();
+    }
+
+    private boolean recordLoss(LossReason reason) {
+        return loss.get() == null
+                && loss.compareAndSet(
+                        null, new Loss(reason, Math.min(context.getNowNanos(), session.getDeadlineNanos())));
+    }
+
+    private Loss getLoss() {
+        return Objects.requireNonNull(loss.get());
+    }
+
+    private void reportLoss() {
+        List<Consumer<LossReason>> callbacks;
+        synchronized (this) {
+            callbacks = lossCallbacks;
+            lossCallbacks = null;
+        }
+        if (callbacks != null) {
+            listenerExecutor.execute(() -> {
+                callbacks.forEach(callback -> SerialExecutor.runListener(
+                        () -> callback.accept(getLoss().reason())));
+                SerialExecutor.runListener(holder::stopWork);
+                context.runOnLoop(this::startRelease);
+            });
+        }
+    }
+
+    private void startRelease() {
+        if (!releaseStarted) {
+            releaseStarted = true;
+            holder.release(released);
+        }
+    }
+}

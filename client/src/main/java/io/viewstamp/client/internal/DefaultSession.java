@@ -1,0 +1,409 @@
+package io.viewstamp.client.internal;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.core.Call;
+import io.viewstamp.client.core.Completion;
+import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.Failures;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.WatchGrantsRequest;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session: its leadership deadline, its candidacies and shard memberships, and the stream that reports its grants.
+ *
+ * <p>A grant ends only by this session's resignation or with the session. A grant that has not been resigned is
+ * therefore valid whenever the session's deadline has not passed, no matter how late its report arrives.
+ */
+final class DefaultSession implements Session {
+    private final DefaultRawNamespace namespace;
+    private final ClientContext context;
+    private final SessionKeeper keeper;
+    private final SessionRef reference;
+    private final long groupId;
+    private final long ttlNanos;
+
+    /** The TTL minus the drift margin. */
+    private final long validityNanos;
+
+    private final Map<String, Candidacy> candidacies = new LinkedHashMap<>();
+
+    /** Keeps a membership after it has left, because its successor needs its token floor. */
+    private final Map<String, DefaultShardMembership> memberships = new LinkedHashMap<>();
+
+    private final Signal ended = new Signal();
+    private final VoidFuture endedFuture;
+    private final AtomicReference<@Nullable LossReason> stopReason = new AtomicReference<>();
+    private volatile long deadlineNanos;
+    private @Nullable Call grantStream;
+
+    /** Shards for which the application's onReleased has not returned. */
+    private int runningShardCount;
+
+    private boolean closing;
+    private boolean closeSent;
+    private boolean hasEnded;
+
+    DefaultSession(DefaultRawNamespace namespace, SessionKeeper keeper, SessionInfo info, long firstSendNanos) {
+        this.namespace = namespace;
+        this.context = namespace.getContext();
+        this.keeper = keeper;
+        this.reference = SessionRef.newBuilder()
+                .setSessionId(info.getSessionId())
+                .setGeneration(info.getGeneration())
+                .build();
+        this.groupId = namespace.getChannel().getGroupId();
+        this.ttlNanos = TimeUnit.MILLISECONDS.toNanos(info.getTtlMillis());
+        this.validityNanos =
+                ttlNanos - (long) (ttlNanos * context.getCore().getSettings().driftMarginFraction());
+        this.deadlineNanos = firstSendNanos + validityNanos;
+        this.endedFuture = context.createEventFuture();
+    }
+
+    @Override
+    public long getId() {
+        return reference.getSessionId();
+    }
+
+    @Override
+    public Duration getTtl() {
+        return Duration.ofNanos(ttlNanos);
+    }
+
+    @Override
+    public boolean isOpen() {
+        return stopReason.get() == null;
+    }
+
+    @Override
+    public CompletableFuture<Void> whenEnded() {
+        return endedFuture.copy();
+    }
+
+    @Override
+    public CompletableFuture<Leadership> campaignAsync(String election, ByteString value) {
+        ClientFuture<Leadership> future = new ClientFuture<>(context.getResultExecutor());
+        Candidacy candidacy = new Candidacy(this, election, value, future::succeed, future::fail, future::isDone);
+        context.runOnLoop(() -> addCandidacy(election, candidacy));
+        future.runOnFailure(() -> context.runOnLoop(candidacy::withdraw));
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Leadership>> tryCampaignAsync(
+            String election, ByteString value, Duration timeout) {
+        long timeoutNanos = Durations.toPositiveNanos("timeout", timeout);
+        ClientFuture<Optional<Leadership>> future = new ClientFuture<>(context.getResultExecutor());
+        Candidacy candidacy = new Candidacy(
+                this,
+                election,
+                value,
+                leadership -> future.succeed(Optional.of(leadership)),
+                future::fail,
+                future::isDone);
+        context.runOnLoop(() -> {
+            candidacy.withdrawAfter(timeoutNanos, () -> future.succeed(Optional.empty()));
+            addCandidacy(election, candidacy);
+        });
+        future.runOnFailure(() -> context.runOnLoop(candidacy::withdraw));
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<ShardMembership> joinShardSetAsync(
+            String shardSet, int shardCount, String workerName, ShardListener listener) {
+        Command join = Command.newBuilder()
+                .setJoinShardSet(JoinShardSetRequest.newBuilder()
+                        .setShardSet(shardSet)
+                        .setShardCount(shardCount)
+                        .setSession(reference)
+                        .setValue(ByteString.copyFromUtf8(workerName)))
+                .build();
+        DefaultShardMembership membership = new DefaultShardMembership(this, join, listener);
+        VoidFuture joined = runWithTimeout("joining shard set '" + shardSet + "'", () -> {
+            DefaultShardMembership previous = memberships.get(shardSet);
+            if (previous != null && !previous.isLeaving()) {
+                return membership.reject(Failures.create(
+                        FailureCode.ALREADY_EXISTS,
+                        "session " + getId() + " is already a member of shard set '" + shardSet + "'"));
+            }
+            memberships.put(shardSet, membership);
+            return membership.joinAfter(previous);
+        });
+        ClientFuture<ShardMembership> future =
+                (ClientFuture<ShardMembership>) joined.<ShardMembership>thenApply(unused -> membership);
+        future.runOnFailure(() -> context.runOnLoop(membership::startLeave));
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<Void> closeAsync() {
+        stopReason.compareAndSet(null, LossReason.RESIGNED);
+        return runWithTimeout("closing session " + getId(), this::startClose);
+    }
+
+    DefaultRawNamespace getNamespace() {
+        return namespace;
+    }
+
+    ClientContext getContext() {
+        return context;
+    }
+
+    SessionKeeper getKeeper() {
+        return keeper;
+    }
+
+    SessionRef getReference() {
+        return reference;
+    }
+
+    long getGroupId() {
+        return groupId;
+    }
+
+    long getTtlNanos() {
+        return ttlNanos;
+    }
+
+    long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    /** Returns why no grant of this session is valid at {@code nowNanos}, or null. Callable from any thread. */
+    @Nullable
+    LossReason findLossReason(long nowNanos) {
+        LossReason reason = stopReason.get();
+        return reason == null && nowNanos >= deadlineNanos ? LossReason.DEADLINE_PASSED : reason;
+    }
+
+    boolean canLead() {
+        return findLossReason(context.getNowNanos()) == null;
+    }
+
+    Failure createEndedFailure() {
+        return Failures.create(FailureCode.SESSION_NOT_FOUND, "session " + getId() + " has ended");
+    }
+
+    VoidFuture runWithTimeout(String description, Supplier<Signal> operation) {
+        return context.runWithTimeout(description, namespace.getTimeoutNanos(), operation);
+    }
+
+    /** Returns true if the deadline is still ahead, and otherwise ends every leadership. */
+    boolean checkDeadline(long nowNanos) {
+        if (nowNanos >= deadlineNanos) {
+            List.copyOf(candidacies.values())
+                    .forEach(candidacy -> candidacy.loseLeadership(LossReason.DEADLINE_PASSED));
+            memberships.values().forEach(membership -> membership.loseShards(LossReason.DEADLINE_PASSED));
+        }
+        return nowNanos < deadlineNanos;
+    }
+
+    void extendDeadline(long firstSendNanos) {
+        // A deadline that passed unnoticed, as in a pause of the process, still ends its leaderships.
+        boolean wasValid = checkDeadline(context.getNowNanos());
+        deadlineNanos = Math.max(deadlineNanos, firstSendNanos + validityNanos);
+        if (!wasValid) {
+            List.copyOf(candidacies.values()).forEach(Candidacy::deliverGrant);
+            memberships.values().forEach(DefaultShardMembership::deliverGrants);
+        }
+    }
+
+    /** Executes an idempotent command without a deadline, repeating it while its outcome is unknown. */
+    void executeUntilAnswered(Command command, Consumer<CommandResult> onResult, Consumer<Failure> onFailure) {
+        Failure localFailure = hasEnded ? createEndedFailure() : Failures.checkRequestSize(command);
+        if (localFailure != null) {
+            onFailure.accept(localFailure);
+            return;
+        }
+        Completion completion = Completion.of(response -> onResult.accept(response.getWrite()), failure -> {
+            if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
+                context.runOnLoop(() -> executeUntilAnswered(command, onResult, onFailure));
+                return;
+            }
+            if (isSessionGone(failure)) {
+                end(LossReason.SESSION_ENDED, failure);
+            }
+            onFailure.accept(failure);
+        });
+        Call.createWrite(namespace.getChannel(), command, completion)
+                .pinToGroup(groupId)
+                .start();
+    }
+
+    /**
+     * Sends a resignation or a leave and fires {@code released} once its grants are certain to have ended. If the
+     * command is refused, the session is given up: it would keep grants that nobody uses.
+     */
+    void releaseGrants(Command command, LongConsumer onRevision, Signal released) {
+        if (!isOpen()) {
+            ended.addListener(released::fire);
+            return;
+        }
+        executeUntilAnswered(
+                command,
+                result -> {
+                    onRevision.accept(result.getRevision());
+                    released.fire(null);
+                },
+                failure -> {
+                    end(LossReason.SESSION_ENDED, failure);
+                    ended.addListener(released::fire);
+                });
+    }
+
+    void resign(String election, long token, Signal released) {
+        ResignRequest.Builder request = ResignRequest.newBuilder()
+                .setElection(election)
+                .setSession(reference)
+                .setToken(token);
+        releaseGrants(Command.newBuilder().setResign(request).build(), revision -> {}, released);
+    }
+
+    void openGrantStream() {
+        if (grantStream == null && !hasEnded) {
+            grantStream = Call.createStream(
+                            namespace.getChannel(),
+                            () -> Request.newBuilder()
+                                    .setWatchGrants(
+                                            WatchGrantsRequest.newBuilder().setSession(reference)),
+                            Completion.of(
+                                    response -> response.getWatchGrants()
+                                            .getGrantsList()
+                                            .forEach(this::dispatchGrant),
+                                    failure -> end(LossReason.SESSION_ENDED, failure)))
+                    .pinToGroup(groupId);
+            grantStream.start();
+        }
+    }
+
+    void onShardStarted() {
+        runningShardCount++;
+    }
+
+    void onShardStopped() {
+        runningShardCount--;
+        sendCloseIfStopped();
+    }
+
+    /** Stops leading; renewals continue until the application has released its shards. */
+    Signal startClose() {
+        closing = true;
+        stopLeading(LossReason.RESIGNED);
+        sendCloseIfStopped();
+        return ended;
+    }
+
+    /** Ends the session locally. {@code failure} is null after a confirmed close. */
+    void end(LossReason reason, @Nullable Failure failure) {
+        if (hasEnded) {
+            return;
+        }
+        hasEnded = true;
+        stopLeading(reason);
+        stopRenewing();
+        ended.fire(
+                failure == null || isSessionGone(failure)
+                        ? null
+                        : Failures.create(
+                                FailureCode.OUTCOME_UNKNOWN,
+                                "session " + getId() + " is no longer renewed and expires after its TTL: "
+                                        + failure.getMessage()));
+        endedFuture.finish(
+                failure == null || stopReason.get() == LossReason.RESIGNED
+                        ? null
+                        : Failures.create(FailureCode.SESSION_NOT_FOUND, failure.getMessage()));
+    }
+
+    private static boolean isSessionGone(Failure failure) {
+        return failure.getCode() == FailureCode.SESSION_NOT_FOUND
+                || failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND;
+    }
+
+    private void addCandidacy(String election, Candidacy candidacy) {
+        Candidacy previous = candidacies.get(election);
+        if (!isOpen()) {
+            candidacy.fail(createEndedFailure());
+        } else if (previous != null && previous.isActive()) {
+            candidacy.fail(Failures.create(
+                    FailureCode.ALREADY_EXISTS,
+                    "session " + getId() + " already campaigns in or leads election '" + election + "'"));
+        } else {
+            candidacies.put(election, candidacy);
+            candidacy.getFinished().addListener(failure -> candidacies.remove(election, candidacy));
+            candidacy.startAfter(previous);
+        }
+    }
+
+    private void dispatchGrant(Grant grant) {
+        String election = grant.getElection();
+        Candidacy candidacy = candidacies.get(election);
+        if (candidacy != null) {
+            candidacy.onGrant(grant.getToken());
+        }
+        int slashIndex = election.lastIndexOf('/');
+        String shardText = election.substring(slashIndex + 1);
+        DefaultShardMembership membership = slashIndex < 0 ? null : memberships.get(election.substring(0, slashIndex));
+        if (membership != null && shardText.matches("0|[1-9][0-9]{0,8}")) {
+            membership.onGrant(Integer.parseInt(shardText), grant);
+        }
+    }
+
+    private void stopLeading(LossReason reason) {
+        stopReason.compareAndSet(null, reason);
+        LossReason firstReason = Objects.requireNonNull(stopReason.get());
+        for (Candidacy candidacy : List.copyOf(candidacies.values())) {
+            candidacy.loseLeadership(firstReason);
+            candidacy.fail(createEndedFailure());
+        }
+        memberships.values().forEach(membership -> membership.loseShards(firstReason));
+    }
+
+    private void stopRenewing() {
+        keeper.removeSession(this);
+        if (grantStream != null) {
+            grantStream.cancelStream();
+        }
+    }
+
+    private void sendCloseIfStopped() {
+        if (closing && !closeSent && !hasEnded && runningShardCount == 0) {
+            closeSent = true;
+            Completion completion = Completion.of(
+                    response -> end(LossReason.RESIGNED, null), failure -> end(LossReason.RESIGNED, failure));
+            Call.createWrite(
+                            namespace.getChannel(),
+                            Command.newBuilder().setCloseSession(reference).build(),
+                            completion)
+                    .pinToGroup(groupId)
+                    .withDeadline(namespace.computeDeadlineNanos())
+                    .start();
+        }
+    }
+}

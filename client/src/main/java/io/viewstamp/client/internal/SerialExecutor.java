@@ -1,0 +1,56 @@
+package io.viewstamp.client.internal;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an application's listeners one at a time and in order, and logs their exceptions. Thread-safe. */
+final class SerialExecutor implements Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(SerialExecutor.class);
+
+    private final Executor delegate;
+    private final Queue<Runnable> tasks = new ArrayDeque<>(2);
+    private boolean running;
+
+    SerialExecutor(Executor delegate) {
+        this.delegate = delegate;
+    }
+
+    /** Returns false if {@code listener} threw. Also catches errors, which would otherwise strand later tasks. */
+    static boolean runListener(Runnable listener) {
+        try {
+            listener.run();
+            return true;
+        } catch (RuntimeException | Error e) {
+            LOG.error("listener threw", e);
+            return false;
+        }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        synchronized (this) {
+            tasks.add(task);
+            if (running) {
+                return;
+            }
+            running = true;
+        }
+        delegate.execute(this::runTasks);
+    }
+
+    private void runTasks() {
+        for (Runnable task = pollTask(); task != null; task = pollTask()) {
+            runListener(task);
+        }
+    }
+
+    private synchronized @Nullable Runnable pollTask() {
+        Runnable task = tasks.poll();
+        running = task != null;
+        return task;
+    }
+}

@@ -1,0 +1,138 @@
+package io.viewstamp.client.internal;
+
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.core.Alarm;
+import io.viewstamp.client.core.Call;
+import io.viewstamp.client.core.Completion;
+import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.NamespaceChannel;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.RenewSessionsRequest;
+import io.viewstamp.protocol.RenewSessionsResponse;
+import io.viewstamp.protocol.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Renews the sessions of one namespace, in batches and with one timer. A session is due after a third of its TTL;
+ * sessions that are at least half-way there join the batch, which aligns their schedules.
+ */
+final class SessionKeeper {
+    private static final int MAX_BATCH_SIZE = 1024;
+    private static final long FAILURE_DELAY_NANOS = 50 * Durations.MILLISECOND_NANOS;
+
+    private final ClientContext context;
+    private final NamespaceChannel channel;
+    private final Alarm alarm;
+    private final Map<DefaultSession, Schedule> schedules = new LinkedHashMap<>();
+
+    private static final class Schedule {
+        /** {@link Durations#NEVER} while a renewal is pending. */
+        long dueNanos;
+    }
+
+    SessionKeeper(ClientContext context, NamespaceChannel channel) {
+        this.context = context;
+        this.channel = channel;
+        this.alarm = new Alarm(context.getCore(), this::runTimer);
+    }
+
+    List<DefaultSession> listSessions() {
+        return List.copyOf(schedules.keySet());
+    }
+
+    /** Callable from any thread. */
+    CompletableFuture<Session> openSession(DefaultRawNamespace namespace, long ttlMillis) {
+        ClientFuture<Session> future = new ClientFuture<>(context.getResultExecutor());
+        // A retry may return the stored result of the first attempt, so the TTL counts from before that attempt.
+        long firstSendNanos = context.getNowNanos();
+        Command command = Command.newBuilder()
+                .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis))
+                .build();
+        Completion completion = Completion.of(
+                response -> {
+                    DefaultSession session = new DefaultSession(
+                            namespace, this, response.getWrite().getSession(), firstSendNanos);
+                    channel.setGroupEndListener(
+                            failure -> listSessions().forEach(ended -> ended.end(LossReason.SESSION_ENDED, failure)));
+                    schedules.put(session, new Schedule());
+                    scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
+                    future.runOnFailure(() -> context.runOnLoop(session::startClose));
+                    future.succeed(session);
+                },
+                future::fail);
+        namespace.submitCall(Call.createWrite(channel, command, completion), command, completion);
+        return future;
+    }
+
+    void removeSession(DefaultSession session) {
+        schedules.remove(session);
+        if (schedules.isEmpty()) {
+            alarm.cancel();
+        }
+    }
+
+    private void scheduleRenewal(DefaultSession session, long dueNanos) {
+        Schedule schedule = schedules.get(session);
+        if (schedule != null) {
+            schedule.dueNanos = dueNanos;
+            alarm.wakeAt(dueNanos);
+        }
+    }
+
+    private void runTimer() {
+        long nowNanos = context.getNowNanos();
+        boolean anyDue = schedules.values().stream().anyMatch(schedule -> schedule.dueNanos <= nowNanos);
+        List<DefaultSession> batch = new ArrayList<>();
+        schedules.forEach((session, schedule) -> {
+            if (anyDue && schedule.dueNanos <= nowNanos + session.getTtlNanos() / 6) {
+                schedule.dueNanos = Durations.NEVER;
+                batch.add(session);
+            }
+            alarm.wakeAt(schedule.dueNanos);
+        });
+        for (DefaultSession session : listSessions()) {
+            if (session.checkDeadline(nowNanos)) {
+                alarm.wakeAt(session.getDeadlineNanos());
+            }
+        }
+        for (int start = 0; start < batch.size(); start += MAX_BATCH_SIZE) {
+            renewBatch(batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_SIZE)), nowNanos);
+        }
+    }
+
+    private void renewBatch(List<DefaultSession> batch, long firstSendNanos) {
+        RenewSessionsRequest.Builder request = RenewSessionsRequest.newBuilder();
+        batch.forEach(session -> request.addSessions(session.getReference()));
+        Completion completion = Completion.of(
+                response -> applyRenewals(batch, response.getRenewSessions(), firstSendNanos), failure -> {
+                    // A timeout is followed by a new renewal at once, for as long as the outage lasts.
+                    long dueNanos = Math.max(context.getNowNanos(), firstSendNanos + FAILURE_DELAY_NANOS);
+                    batch.forEach(session -> scheduleRenewal(session, dueNanos));
+                });
+        // An acknowledgement is worth less the older its first send, so a stuck renewal is replaced.
+        long timeoutNanos =
+                batch.stream().mapToLong(DefaultSession::getTtlNanos).min().orElseThrow() / 2;
+        Call.createRead(channel, Request.newBuilder().setRenewSessions(request), completion)
+                .pinToGroup(batch.get(0).getGroupId())
+                .withDeadline(firstSendNanos + timeoutNanos)
+                .start();
+    }
+
+    private void applyRenewals(List<DefaultSession> batch, RenewSessionsResponse response, long firstSendNanos) {
+        for (int index = 0; index < batch.size(); index++) {
+            DefaultSession session = batch.get(index);
+            if (response.getTtlMillis(index) > 0) {
+                session.extendDeadline(firstSendNanos);
+                scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
+            } else {
+                session.end(LossReason.SESSION_ENDED, session.createEndedFailure());
+            }
+        }
+    }
+}

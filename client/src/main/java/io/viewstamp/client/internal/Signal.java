@@ -1,0 +1,33 @@
+package io.viewstamp.client.internal;
+
+import io.viewstamp.protocol.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A one-time event on the client loop, with a failure if it ended badly. */
+final class Signal {
+    private final List<Consumer<@Nullable Failure>> listeners = new ArrayList<>(0);
+    private boolean fired;
+    private @Nullable Failure failure;
+
+    /** Runs {@code listener} when the signal fires, or now if it has. Listeners run in the order of addition. */
+    void addListener(Consumer<@Nullable Failure> listener) {
+        if (fired) {
+            listener.accept(failure);
+        } else {
+            listeners.add(listener);
+        }
+    }
+
+    /** Only the first call has an effect. */
+    void fire(@Nullable Failure cause) {
+        if (!fired) {
+            fired = true;
+            failure = cause;
+            listeners.forEach(listener -> listener.accept(cause));
+            listeners.clear();
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.viewstamp.client.netty;
+
+import com.google.protobuf.MessageLite;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.viewstamp.client.core.HostAndPort;
+import io.viewstamp.client.spi.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** One TCP connection. All frames that one batch of loop tasks sends share one buffer and one system call. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close surfaces as a closed channel.
+final class NettyConnection implements Transport.Connection {
+    private static final int MAX_FRAME_BYTES = 64 * 1024 * 1024;
+    private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
+    private static final Executor RESOLVER_EXECUTOR =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("viewstamp-client-dns", true));
+
+    private final EventLoop eventLoop;
+    private final Transport.Listener listener;
+    private final Runnable flushTask = this::runFlushTask;
+
+    /** Null while a host name is being resolved. */
+    private @Nullable Channel channel;
+
+    /** Null whenever nothing waits, so that an idle connection holds no buffer. */
+    private @Nullable ByteBuf outputBuffer;
+
+    private boolean connected;
+    private boolean flushScheduled;
+    private boolean closed;
+
+    NettyConnection(EventLoop eventLoop, Transport.Listener listener) {
+        this.eventLoop = eventLoop;
+        this.listener = listener;
+    }
+
+    /** Resolves the host anew for every connection, and tries each of its addresses. */
+    void open(HostAndPort target, ChannelFactory<Channel> channelFactory, Consumer<Channel> initializer) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(eventLoop)
+                .channelFactory(channelFactory)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel newChannel) {
+                        initializer.accept(newChannel);
+                        newChannel.pipeline().addLast(new FrameDecoder());
+                    }
+                });
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target.host());
+        if (literal != null) {
+            connectToFirst(bootstrap, List.of(literal), target.port());
+            return;
+        }
+        RESOLVER_EXECUTOR.execute(() -> {
+            try {
+                List<InetAddress> addresses = Arrays.asList(InetAddress.getAllByName(target.host()));
+                // An address that drops packets must not be the first in every attempt.
+                Collections.shuffle(addresses);
+                eventLoop.execute(() -> connectToFirst(bootstrap, addresses, target.port()));
+            } catch (UnknownHostException e) {
+                eventLoop.execute(() -> fail("unknown host " + target.host()));
+            }
+        });
+    }
+
+    @Override
+    public void send(MessageLite message) {
+        if (closed) {
+            return;
+        }
+        byte[] bytes = message.toByteArray();
+        if (outputBuffer == null) {
+            outputBuffer = ByteBufAllocator.DEFAULT.ioBuffer(Math.max(1024, Integer.BYTES + bytes.length));
+        }
+        outputBuffer.writeInt(bytes.length).writeBytes(bytes);
+        if (connected && channel != null && outputBuffer.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
+            channel.write(outputBuffer);
+            outputBuffer = null;
+        }
+        if (!flushScheduled) {
+            flushScheduled = true;
+            eventLoop.execute(flushTask);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        flushOutput();
+        if (outputBuffer != null) {
+            outputBuffer.release();
+            outputBuffer = null;
+        }
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private void connectToFirst(Bootstrap bootstrap, List<InetAddress> addresses, int port) {
+        if (closed) {
+            return;
+        }
+        ChannelFuture connecting = bootstrap.connect(new InetSocketAddress(addresses.get(0), port));
+        if (connecting.isDone() && !connecting.isSuccess()) {
+            // Without a file descriptor there is no real channel, and its listeners would run on another thread.
+            onConnectFailed(bootstrap, addresses, port, connecting.cause());
+            return;
+        }
+        channel = connecting.channel();
+        connecting.addListener(future -> {
+            if (future.isSuccess()) {
+                connected = true;
+                flushOutput();
+            } else {
+                onConnectFailed(bootstrap, addresses, port, future.cause());
+            }
+        });
+    }
+
+    private void onConnectFailed(Bootstrap bootstrap, List<InetAddress> addresses, int port, Throwable cause) {
+        if (addresses.size() > 1) {
+            connectToFirst(bootstrap, addresses.subList(1, addresses.size()), port);
+        } else {
+            fail(describeCause(cause));
+        }
+    }
+
+    private void runFlushTask() {
+        flushScheduled = false;
+        flushOutput();
+    }
+
+    private void flushOutput() {
+        if (connected && channel != null) {
+            ByteBuf buffer = outputBuffer;
+            outputBuffer = null;
+            if (buffer != null) {
+                channel.write(buffer);
+            }
+            channel.flush();
+        }
+    }
+
+    private void fail(String reason) {
+        if (!closed) {
+            close();
+            listener.onClosed(reason);
+        }
+    }
+
+    private static String describeCause(Throwable cause) {
+        return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    }
+
+    private final class FrameDecoder extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+            while (!closed && input.readableBytes() >= Integer.BYTES) {
+                int frameBytes = input.getInt(input.readerIndex());
+                if (frameBytes < 0 || frameBytes > MAX_FRAME_BYTES) {
+                    fail("frame length " + frameBytes + " is outside 0 to " + MAX_FRAME_BYTES
+                            + "; is this a Viewstamp port?");
+                } else if (input.readableBytes() < Integer.BYTES + frameBytes) {
+                    return;
+                } else {
+                    ByteBuffer frame = input.nioBuffer(input.readerIndex() + Integer.BYTES, frameBytes);
+                    input.skipBytes(Integer.BYTES + frameBytes);
+                    listener.onFrame(frame);
+                }
+            }
+            if (closed) {
+                input.skipBytes(input.readableBytes());
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            fail("connection closed by the node");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException)) {
+                LoggerFactory.getLogger(NettyConnection.class).warn("closing {}", context.channel(), cause);
+            }
+            fail(describeCause(cause));
+        }
+    }
+}
