@@ -22,4 +22,18 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -4,7 +4,8 @@ package io.viewstamp.statemachine;
  * The bounds of a namespace's memory. Replicas with different options cannot diverge: the primary logs each
  * compaction, and logs the last three values when it activates the namespace.
  *
- * @param maxHistoryBytes the heap that superseded versions and events may use before the oldest are compacted
+ * @param maxHistoryBytes the heap that superseded versions and events may use before the oldest are compacted;
+ *     history older than a sixtieth of the maximum age is kept only within a sixteenth of this
  * @param maxHistoryAgeMillis how long a superseded version stays readable
  * @param maxClientCount the size of the client table; the least recently active client is evicted
  * @param maxCachedResultBytes the size of all results that the client table keeps for retries
@@ -16,7 +17,7 @@ public record NamespaceOptions(
         int maxClientCount,
         long maxCachedResultBytes,
         int maxResponseBytes) {
-    public static final NamespaceOptions DEFAULT = new NamespaceOptions(2L << 20, 300_000, 65_536, 64L << 20, 2 << 20);
+    public static final NamespaceOptions DEFAULT = new NamespaceOptions(16L << 20, 300_000, 65_536, 64L << 20, 2 << 20);
 
     public NamespaceOptions {
         checkPositive("maxHistoryBytes", maxHistoryBytes);

@@ -1,76 +1,130 @@
 package io.viewstamp.statemachine;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Response;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The namespace. So far only its entry points exist: it has no state and fails every request. */
+/** A namespace: the replicated {@link NamespaceState} and, while this replica serves, a {@link Primary}. */
 public final class NamespaceService implements GroupService {
-    private NamespaceService() {}
+    private final ServiceContext context;
+    private final NamespaceOptions options;
+    private final NamespaceState state;
+    private @Nullable Primary primary;
 
+    private NamespaceService(ServiceContext context, NamespaceOptions options, NamespaceState state) {
+        this.context = context;
+        this.options = options;
+        this.state = state;
+    }
+
+    /** Returns an empty namespace, which serves clients after an {@code activate} command. */
     public static NamespaceService create(ServiceContext context) {
         return create(context, NamespaceOptions.DEFAULT);
     }
 
     public static NamespaceService create(ServiceContext context, NamespaceOptions options) {
-        return new NamespaceService();
+        return new NamespaceService(context, options, new NamespaceState());
     }
 
+    /**
+     * Reads the output of {@link Snapshot#writeTo}. May run on any thread, and does not call {@code context}.
+     *
+     * @throws IOException if {@code input} is truncated or has an unknown format version
+     */
     public static NamespaceService restore(ServiceContext context, InputStream input) throws IOException {
         return restore(context, input, NamespaceOptions.DEFAULT);
     }
 
     public static NamespaceService restore(ServiceContext context, InputStream input, NamespaceOptions options)
             throws IOException {
-        return new NamespaceService();
+        return new NamespaceService(context, options, NamespaceSnapshot.readState(input));
     }
 
     @Override
-    public void apply(long opNumber, byte[] command) {}
+    public void apply(long opNumber, byte[] command) {
+        if (primary == null) {
+            state.apply(opNumber, LogWriter.decode(opNumber, command));
+        } else {
+            primary.apply(opNumber);
+        }
+        if (state.effects.addedHold != null) {
+            state.effects.addedHold.pollTimer(context.getNanoTime());
+        }
+    }
 
     @Override
-    public void startServing() {}
+    public void startServing() {
+        if (primary != null) {
+            throw new IllegalStateException("startServing was called while serving");
+        }
+        primary = new Primary(context, options, state);
+    }
 
     @Override
-    public void stopServing() {}
+    public void stopServing() {
+        Primary stopped = primary;
+        primary = null;
+        if (stopped != null) {
+            stopped.stop();
+        }
+    }
 
     @Override
     public void handle(Request request, Caller caller) {
-        caller.send(Response.newBuilder()
-                .setId(request.getId())
-                .setFailure(
-                        Failure.newBuilder().setCode(FailureCode.UNAVAILABLE).setMessage("namespace is not active"))
-                .build());
+        requireNonNull(primary, "handle was called while not serving").handle(request, caller);
     }
 
     @Override
-    public void onCallerClosed(Caller caller) {}
+    public void onCallerClosed(Caller caller) {
+        if (primary != null) {
+            primary.onCallerClosed(caller);
+        }
+    }
 
     @Override
-    public void onCallerWritable(Caller caller) {}
+    public void onCallerWritable(Caller caller) {
+        if (primary != null) {
+            primary.onCallerWritable(caller);
+        }
+    }
 
     @Override
-    public void tick() {}
+    public void tick() {
+        if (primary != null) {
+            primary.tick();
+        }
+    }
 
     @Override
     public Snapshot takeSnapshot() {
-        return output -> {};
+        return new NamespaceSnapshot(state);
     }
 
     @Override
     public NamespaceInfo getInfo() {
-        return NamespaceInfo.getDefaultInstance();
+        return state.getInfo();
     }
 
     @Override
     public List<KeyValue> exportKeys(ByteString fromKey, int maxBytes) {
-        return List.of();
+        List<KeyValue> keyValues = new ArrayList<>();
+        long[] exportedBytes = {0};
+        state.keys.tree.scan(KeyRange.startingAt(fromKey), false, record -> {
+            if (Records.getSessionId(record) != 0) {
+                return true;
+            }
+            exportedBytes[0] += record.length;
+            return (keyValues.isEmpty() || exportedBytes[0] <= maxBytes)
+                    && keyValues.add(Records.toKeyValue(record, true));
+        });
+        return keyValues;
     }
 }

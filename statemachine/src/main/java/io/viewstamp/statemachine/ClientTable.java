@@ -1,0 +1,149 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.format.ClientState;
+import io.viewstamp.statemachine.format.Settings;
+import io.viewstamp.statemachine.format.SnapshotHeader;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Executes each numbered request of a client once and in order, and keeps its result for retries. */
+final class ClientTable {
+    private static final int RESULT_OVERHEAD_BYTES = 96;
+
+    private static final class Client {
+        long lowestPendingNumber = 1;
+        long nextRequestNumber = 1;
+
+        /** The results of the consecutive request numbers below {@link #nextRequestNumber}. */
+        final List<Response> results = new ArrayList<>(2);
+
+        /** The elements of {@link #results} below this index are discarded. */
+        int firstIndex;
+
+        long resultBytes;
+
+        long getFirstResultNumber() {
+            return nextRequestNumber - (results.size() - firstIndex);
+        }
+    }
+
+    /** The least recently active client first. */
+    private final Long2ObjectLinkedOpenHashMap<Client> clients = new Long2ObjectLinkedOpenHashMap<>();
+
+    private long resultBytes;
+
+    /** @param clientId an op-number, so that no delayed registration can re-create an evicted client */
+    void register(long clientId, Settings settings) {
+        clients.put(clientId, new Client());
+        if (clients.size() > settings.getMaxClientCount()) {
+            unregister(clients.firstLongKey());
+        }
+    }
+
+    void unregister(long clientId) {
+        Client client = clients.remove(clientId);
+        if (client != null) {
+            resultBytes -= client.resultBytes;
+        }
+    }
+
+    /**
+     * Returns the first result of a repeated request, or null if {@code write} is to be executed now.
+     *
+     * @throws RequestException if it must not execute and has no result
+     */
+    @Nullable
+    Response findResult(Write write) {
+        Client client = clients.getAndMoveToLast(write.getClientId());
+        if (client == null) {
+            throw new RequestException(
+                    FailureCode.CLIENT_EVICTED, "client_id=" + write.getClientId() + " is not registered");
+        }
+        client.lowestPendingNumber = Math.max(client.lowestPendingNumber, write.getLowestPendingNumber());
+        while (client.resultBytes > 0 && client.getFirstResultNumber() < client.lowestPendingNumber) {
+            discardFirstResult(client);
+        }
+        client.nextRequestNumber = Math.max(client.nextRequestNumber, client.lowestPendingNumber);
+        long number = write.getRequestNumber();
+        if (number == client.nextRequestNumber) {
+            return null;
+        } else if (number > client.nextRequestNumber) {
+            throw new RequestException(
+                    FailureCode.OUT_OF_ORDER,
+                    "request_number=" + number + " precedes the execution of " + client.nextRequestNumber);
+        } else if (number < client.lowestPendingNumber) {
+            throw new RequestException(
+                    FailureCode.OUTCOME_UNKNOWN,
+                    "request_number=" + number + " is below lowest_pending_number=" + client.lowestPendingNumber);
+        } else if (number < client.getFirstResultNumber()) {
+            throw new RequestException(
+                    FailureCode.CLIENT_EVICTED, "the result of request_number=" + number + " was evicted");
+        }
+        return client.results.get(client.firstIndex + (int) (number - client.getFirstResultNumber()));
+    }
+
+    /** Stores the result of the request for which {@link #findResult} just returned null. */
+    void addResult(long clientId, Response result, Settings settings) {
+        Client client = clients.get(clientId);
+        if (client == null) {
+            // The request unregistered its own client.
+            return;
+        }
+        client.nextRequestNumber++;
+        appendResult(client, result);
+        long maxBytes = settings.getMaxCachedResultBytes();
+        // A client with large results loses its own before it can displace other clients.
+        while (resultBytes > maxBytes) {
+            if (client.resultBytes > maxBytes / 4) {
+                discardFirstResult(client);
+            } else {
+                unregister(clients.firstLongKey());
+            }
+        }
+    }
+
+    private void appendResult(Client client, Response result) {
+        client.results.add(result);
+        addResultBytes(client, getHeapBytes(result));
+    }
+
+    private void discardFirstResult(Client client) {
+        addResultBytes(client, -getHeapBytes(client.results.set(client.firstIndex++, Response.getDefaultInstance())));
+        if (client.firstIndex * 2 >= client.results.size()) {
+            client.results.subList(0, client.firstIndex).clear();
+            client.firstIndex = 0;
+        }
+    }
+
+    private void addResultBytes(Client client, long deltaBytes) {
+        client.resultBytes += deltaBytes;
+        resultBytes += deltaBytes;
+    }
+
+    private static long getHeapBytes(Response result) {
+        return (long) RESULT_OVERHEAD_BYTES + result.getSerializedSize();
+    }
+
+    void captureState(SnapshotHeader.Builder header) {
+        clients.forEach((id, client) -> header.addClients(ClientState.newBuilder()
+                .setId(id)
+                .setLowestPendingNumber(client.lowestPendingNumber)
+                .setNextRequestNumber(client.nextRequestNumber)
+                .addAllResults(client.results.subList(client.firstIndex, client.results.size()))));
+    }
+
+    void restoreState(SnapshotHeader header) {
+        for (ClientState state : header.getClientsList()) {
+            Client client = new Client();
+            client.lowestPendingNumber = state.getLowestPendingNumber();
+            client.nextRequestNumber = state.getNextRequestNumber();
+            state.getResultsList().forEach(result -> appendResult(client, result));
+            clients.put(state.getId(), client);
+        }
+    }
+}

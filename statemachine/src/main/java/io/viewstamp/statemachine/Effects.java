@@ -1,0 +1,35 @@
+package io.viewstamp.statemachine;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the last log entry changed, for the timers and streams of the primary. */
+final class Effects {
+    /** The number of changes at the end of the {@link History} that the entry made. */
+    int keyChangeCount;
+
+    /** Elections whose leader, value or release request changed. */
+    Set<Election> changedElections = new LinkedHashSet<>();
+
+    final List<Session> endedSessions = new ArrayList<>();
+
+    @Nullable
+    Session openedSession;
+
+    @Nullable
+    Hold addedHold;
+
+    void clear() {
+        keyChangeCount = 0;
+        if (!changedElections.isEmpty()) {
+            // Clearing a hash set takes time proportional to the largest size that it ever had.
+            changedElections = new LinkedHashSet<>();
+        }
+        endedSessions.clear();
+        openedSession = null;
+        addedHold = null;
+    }
+}

@@ -1,0 +1,83 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.statemachine.format.CandidateState;
+import io.viewstamp.statemachine.format.ElectionState;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one election or shard, which {@link Elections} changes. */
+final class Election {
+    final String name;
+
+    /** Null unless this is a shard. */
+    final @Nullable ShardSet shardSet;
+
+    final int shardIndex;
+
+    /** The waiting sessions and their values, in the order of their campaigns; always empty for a shard. */
+    final LinkedHashMap<Session, ByteString> candidates = new LinkedHashMap<>();
+
+    @Nullable
+    Session leader;
+
+    ByteString leaderValue = ByteString.EMPTY;
+
+    /** The revision of the grant; 0 without a leader. */
+    long token;
+
+    boolean isReleaseRequested;
+
+    @Nullable
+    Hold hold;
+
+    Election(String name, @Nullable ShardSet shardSet, int shardIndex) {
+        this.name = name;
+        this.shardSet = shardSet;
+        this.shardIndex = shardIndex;
+    }
+
+    boolean isLedBy(Session session) {
+        return session.equals(leader);
+    }
+
+    LeaderInfo toLeaderInfo(long revision) {
+        return LeaderInfo.newBuilder()
+                .setRevision(revision)
+                .setToken(token)
+                .setSessionId(leader == null ? 0 : leader.id)
+                .setValue(leaderValue)
+                .setWaitingCandidateCount(candidates.size())
+                .build();
+    }
+
+    Grant toGrant() {
+        return Grant.newBuilder()
+                .setElection(name)
+                .setToken(token)
+                .setReleaseRequested(isReleaseRequested)
+                .build();
+    }
+
+    ElectionState captureState() {
+        ElectionState.Builder state = ElectionState.newBuilder()
+                .setName(shardSet == null ? name : "")
+                .setToken(token)
+                .setHoldId(hold == null ? 0 : hold.id)
+                .setReleaseRequested(isReleaseRequested);
+        if (leader != null) {
+            state.addCandidates(toCandidateState(leader, leaderValue));
+        }
+        candidates.forEach((session, value) -> state.addCandidates(toCandidateState(session, value)));
+        return state.build();
+    }
+
+    static CandidateState toCandidateState(Session session, ByteString value) {
+        return CandidateState.newBuilder()
+                .setSessionId(session.id)
+                .setValue(value)
+                .build();
+    }
+}

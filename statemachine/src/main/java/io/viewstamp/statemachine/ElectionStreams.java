@@ -1,0 +1,133 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.GrantsUpdate;
+import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionRef;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of an election's leader and of a session's grants. One that was behind resumes with the latest state. */
+final class ElectionStreams {
+    private final NamespaceState state;
+    private final Subscriptions<String, LeaderStream> leaderStreams = new Subscriptions<>();
+    private final Subscriptions<Long, GrantStream> grantStreams = new Subscriptions<>();
+
+    ElectionStreams(NamespaceState state) {
+        this.state = state;
+    }
+
+    ResponseStream createLeaderStream(Request request, Caller caller) {
+        return new LeaderStream(request, caller);
+    }
+
+    ResponseStream createGrantStream(Request request, Caller caller) {
+        return new GrantStream(request, caller);
+    }
+
+    List<ResponseStream> getGrantStreams(Session session) {
+        return new ArrayList<>(grantStreams.getStreams(session.id));
+    }
+
+    void publishChanges(Collection<Election> changedElections) {
+        long revision = state.keys.getRevision();
+        Map<Long, GrantsUpdate.Builder> updates = new LinkedHashMap<>();
+        for (Election election : changedElections) {
+            for (LeaderStream stream : leaderStreams.getStreams(election.name)) {
+                if (stream.checkReady()) {
+                    stream.sendLeader();
+                }
+            }
+            if (election.leader != null) {
+                updates.computeIfAbsent(
+                                election.leader.id,
+                                _ -> GrantsUpdate.newBuilder().setRevision(revision))
+                        .addGrants(election.toGrant());
+            }
+        }
+        updates.forEach((sessionId, update) -> {
+            for (GrantStream stream : grantStreams.getStreams(sessionId)) {
+                if (stream.checkReady()) {
+                    stream.send(Response.newBuilder().setWatchGrants(update));
+                }
+            }
+        });
+    }
+
+    private final class LeaderStream extends ResponseStream {
+        private final String election;
+        private @Nullable LeaderInfo lastInfo;
+
+        LeaderStream(Request request, Caller caller) {
+            super(caller, request.getId());
+            this.election = request.getObserveLeader().getElection();
+        }
+
+        @Override
+        void start() {
+            leaderStreams.add(election, this);
+            sendLeader();
+        }
+
+        @Override
+        void stop() {
+            leaderStreams.remove(election, this);
+        }
+
+        @Override
+        int catchUp() {
+            isBehind = false;
+            sendLeader();
+            return 1;
+        }
+
+        void sendLeader() {
+            LeaderInfo info = state.elections.getLeaderInfo(election, state.keys.getRevision());
+            if (lastInfo == null
+                    || lastInfo.getToken() != info.getToken()
+                    || !lastInfo.getValue().equals(info.getValue())) {
+                lastInfo = info;
+                send(Response.newBuilder().setLeader(info));
+            }
+        }
+    }
+
+    private final class GrantStream extends ResponseStream {
+        private final SessionRef reference;
+
+        GrantStream(Request request, Caller caller) {
+            super(caller, request.getId());
+            this.reference = request.getWatchGrants().getSession();
+        }
+
+        @Override
+        void start() {
+            catchUp();
+            grantStreams.add(reference.getSessionId(), this);
+        }
+
+        @Override
+        void stop() {
+            grantStreams.remove(reference.getSessionId(), this);
+        }
+
+        @Override
+        int catchUp() {
+            Session session = state.sessions.getSession(reference);
+            GrantsUpdate.Builder update = GrantsUpdate.newBuilder().setRevision(state.keys.getRevision());
+            for (Election election : session.elections.values()) {
+                if (election.isLedBy(session)) {
+                    update.addGrants(election.toGrant());
+                }
+            }
+            isBehind = false;
+            send(Response.newBuilder().setWatchGrants(update));
+            return session.elections.size();
+        }
+    }
+}

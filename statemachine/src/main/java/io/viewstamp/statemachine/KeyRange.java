@@ -1,0 +1,60 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The keys from {@code start} up to, but not including, {@code end}. */
+final class KeyRange {
+    static final KeyRange ALL = new KeyRange(new byte[0], null, false);
+
+    final byte[] start;
+
+    /** Null for a single key, and for a range without an upper bound. */
+    final byte @Nullable [] end;
+
+    final boolean isSingleKey;
+
+    private KeyRange(byte[] start, byte @Nullable [] end, boolean isSingleKey) {
+        this.start = start;
+        this.end = end;
+        this.isSingleKey = isSingleKey;
+    }
+
+    /** Interprets the {@code key} and {@code range_end} fields of a request. */
+    static KeyRange of(ByteString key, ByteString rangeEnd) {
+        if (rangeEnd.isEmpty()) {
+            return new KeyRange(key.toByteArray(), null, true);
+        }
+        boolean isUnbounded = rangeEnd.size() == 1 && rangeEnd.byteAt(0) == 0;
+        return isUnbounded ? startingAt(key) : new KeyRange(key.toByteArray(), rangeEnd.toByteArray(), false);
+    }
+
+    static KeyRange startingAt(ByteString key) {
+        return new KeyRange(key.toByteArray(), null, false);
+    }
+
+    boolean containsKey(byte[] key) {
+        int order = Arrays.compareUnsigned(key, start);
+        return isSingleKey ? order == 0 : order >= 0 && (end == null || Arrays.compareUnsigned(key, end) < 0);
+    }
+
+    boolean containsRecord(byte[] record) {
+        int order = Records.compareToKey(record, start);
+        return isSingleKey ? order == 0 : order >= 0 && (end == null || Records.compareToKey(record, end) < 0);
+    }
+
+    /** Returns a prefix of every key in the range; for a prefix query, that prefix. */
+    ByteString getCommonPrefix() {
+        if (end == null) {
+            return isSingleKey ? ByteString.copyFrom(start) : ByteString.EMPTY;
+        }
+        int length = Arrays.mismatch(start, end);
+        if (length < 0) {
+            return ByteString.copyFrom(start);
+        }
+        boolean endIsSuccessor =
+                length == end.length - 1 && length < start.length && (byte) (start[length] + 1) == end[length];
+        return ByteString.copyFrom(start, 0, endIsSuccessor ? length + 1 : length);
+    }
+}

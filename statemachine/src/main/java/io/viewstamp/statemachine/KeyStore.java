@@ -1,0 +1,181 @@
+package io.viewstamp.statemachine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of a namespace at every revision since the last compaction. The tree holds only current records; an older
+ * state is the tree with later changes undone. Changes belong to the next revision until {@link #commit} or {@link
+ * #rollBack}.
+ */
+final class KeyStore {
+    final KeyTree tree = new KeyTree();
+    final History history = new History();
+
+    /** The ephemeral keys by session id; derived from the records. */
+    private final Long2ObjectOpenHashMap<TreeSet<ByteString>> sessionKeys = new Long2ObjectOpenHashMap<>();
+
+    private long revision;
+    private long compactRevision;
+    private long storedBytes;
+    private int pendingChangeCount;
+
+    long getRevision() {
+        return revision;
+    }
+
+    /** Returns the revision that {@link #commit} would produce. */
+    long getPendingRevision() {
+        return pendingChangeCount == 0 ? revision : revision + 1;
+    }
+
+    long getCompactRevision() {
+        return compactRevision;
+    }
+
+    long getStoredBytes() {
+        return storedBytes;
+    }
+
+    void setRevisions(long revision, long compactRevision) {
+        this.revision = revision;
+        this.compactRevision = compactRevision;
+    }
+
+    Collection<ByteString> getSessionKeys(long sessionId) {
+        TreeSet<ByteString> keys = sessionKeys.get(sessionId);
+        return keys == null ? List.of() : keys;
+    }
+
+    /** Stores a record without a change in the history. */
+    void load(byte[] record) {
+        updateIndexes(tree.put(Records.copyKey(record), record), record);
+    }
+
+    /** Stores a new version of {@code key}, whose current record is {@code previous}. */
+    void put(byte[] key, byte @Nullable [] previous, ByteString value, long sessionId) {
+        long createRevision = previous == null ? revision + 1 : Records.getCreateRevision(previous);
+        long version = previous == null ? 1 : Records.getVersion(previous) + 1;
+        byte[] record = Records.encode(key, value, createRevision, revision + 1, version, sessionId);
+        updateIndexes(tree.put(key, record), record);
+        history.append(record, previous);
+        pendingChangeCount++;
+    }
+
+    /** Deletes the key of a current record. */
+    void delete(byte[] record) {
+        removeRecord(record);
+        history.append(Records.encodeTombstone(record, revision + 1), record);
+        pendingChangeCount++;
+    }
+
+    void deleteSessionKeys(long sessionId) {
+        for (ByteString key : new ArrayList<>(getSessionKeys(sessionId))) {
+            delete(requireNonNull(tree.get(key.toByteArray())));
+        }
+    }
+
+    private void removeRecord(byte[] record) {
+        tree.remove(Records.copyKey(record));
+        updateIndexes(record, null);
+    }
+
+    private void updateIndexes(byte @Nullable [] removed, byte @Nullable [] added) {
+        if (removed != null) {
+            storedBytes -= removed.length;
+            long sessionId = Records.getSessionId(removed);
+            if (sessionId != 0) {
+                TreeSet<ByteString> keys = sessionKeys.get(sessionId);
+                keys.remove(Records.getKey(removed));
+                if (keys.isEmpty()) {
+                    sessionKeys.remove(sessionId);
+                }
+            }
+        }
+        if (added != null) {
+            storedBytes += added.length;
+            long sessionId = Records.getSessionId(added);
+            if (sessionId != 0) {
+                sessionKeys
+                        .computeIfAbsent(sessionId, _ -> new TreeSet<>(ByteString.unsignedLexicographicalComparator()))
+                        .add(Records.getKey(added));
+            }
+        }
+    }
+
+    /** Takes the next revision if a key changed or {@code electionChanged}, and returns the number of key changes. */
+    int commit(boolean electionChanged) {
+        int changeCount = pendingChangeCount;
+        if (changeCount > 0 || electionChanged) {
+            revision++;
+        }
+        pendingChangeCount = 0;
+        return changeCount;
+    }
+
+    void rollBack() {
+        for (; pendingChangeCount > 0; pendingChangeCount--) {
+            History.Change change = history.removeLast();
+            if (change.previous == null) {
+                removeRecord(change.record);
+            } else {
+                load(change.previous);
+            }
+        }
+    }
+
+    /** Discards the history before {@code targetRevision}, which stays readable and watchable. */
+    void compact(long targetRevision) {
+        checkReadable(targetRevision);
+        if (targetRevision == compactRevision) {
+            throw newCompactedException(targetRevision);
+        }
+        compactRevision = targetRevision;
+        history.removeBefore(targetRevision);
+    }
+
+    private void checkReadable(long targetRevision) {
+        if (targetRevision > revision) {
+            throw new RequestException(
+                    FailureCode.FUTURE_REVISION,
+                    "revision=" + targetRevision + " exceeds the current revision " + revision);
+        }
+        if (targetRevision < compactRevision) {
+            throw newCompactedException(targetRevision);
+        }
+    }
+
+    RequestException newCompactedException(long targetRevision) {
+        return new RequestException(Failure.newBuilder()
+                .setCode(FailureCode.COMPACTED)
+                .setMessage("revision=" + targetRevision + " is compacted; compact_revision=" + compactRevision)
+                .setCompactRevision(compactRevision)
+                .build());
+    }
+
+    /** Returns the keys of {@code range} at {@code targetRevision}; with 0, including the pending changes. */
+    RangeView getView(KeyRange range, long targetRevision) {
+        if (targetRevision == 0) {
+            return new RangeView(tree, range, List.of());
+        }
+        checkReadable(targetRevision);
+        TreeMap<byte[], History.Change> firstChanges = new TreeMap<>(Records::compareKeys);
+        for (int index = history.findRevision(targetRevision + 1); index < history.getChangeCount(); index++) {
+            History.Change change = history.getChange(index);
+            if (range.containsRecord(change.record)) {
+                firstChanges.putIfAbsent(change.record, change);
+            }
+        }
+        return new RangeView(tree, range, new ArrayList<>(firstChanges.values()));
+    }
+}

@@ -1,0 +1,290 @@
+package io.viewstamp.statemachine;
+
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A B+ tree of {@link Records}, ordered by key, with constant-time immutable copies. A tree modifies in place only
+ * the nodes of its current generation, and copies an older node before the first change to it.
+ */
+final class KeyTree {
+    private static final int NODE_CAPACITY = 64;
+    private static final int MERGED_NODE_MAX_SIZE = NODE_CAPACITY * 3 / 4;
+    private static final Node[] NO_CHILDREN = {};
+
+    private static final class Node {
+        final long generation;
+
+        /** In an inner node, element i is a lower bound of child i; searches ignore element 0. */
+        final byte[][] records;
+
+        final Node[] children;
+        int size;
+
+        /** The number of records in this subtree. */
+        int recordCount;
+
+        Node(long generation, boolean isLeaf) {
+            this.generation = generation;
+            this.records = new byte[NODE_CAPACITY][];
+            this.children = isLeaf ? NO_CHILDREN : new Node[NODE_CAPACITY];
+        }
+
+        boolean isLeaf() {
+            return children.length == 0;
+        }
+
+        /** Returns the index of {@code key}, or the complement of its insertion index. */
+        int search(byte[] key, int fromIndex) {
+            int low = fromIndex;
+            int high = size - 1;
+            while (low <= high) {
+                int middle = (low + high) >>> 1;
+                int order = Records.compareToKey(records[middle], key);
+                if (order == 0) {
+                    return middle;
+                } else if (order < 0) {
+                    low = middle + 1;
+                } else {
+                    high = middle - 1;
+                }
+            }
+            return ~low;
+        }
+
+        /** Returns the index of the child that covers {@code key}, or of the first record at or above it. */
+        int findIndex(byte[] key) {
+            int firstIndex = isLeaf() ? 0 : 1;
+            int index = search(key, firstIndex);
+            return index >= 0 ? index : ~index - firstIndex;
+        }
+
+        void insertSlot(int index, byte[] record) {
+            System.arraycopy(records, index, records, index + 1, size - index);
+            if (!isLeaf()) {
+                System.arraycopy(children, index, children, index + 1, size - index);
+            }
+            records[index] = record;
+            size++;
+        }
+
+        void removeSlot(int index) {
+            System.arraycopy(records, index + 1, records, index, size - index - 1);
+            if (!isLeaf()) {
+                System.arraycopy(children, index + 1, children, index, size - index - 1);
+            }
+            truncate(size - 1);
+        }
+
+        void truncate(int newSize) {
+            Arrays.fill(records, newSize, size, null);
+            if (!isLeaf()) {
+                Arrays.fill(children, newSize, size, null);
+            }
+            size = newSize;
+        }
+
+        void appendSlots(Node source, int fromIndex) {
+            int count = source.size - fromIndex;
+            System.arraycopy(source.records, fromIndex, records, size, count);
+            if (isLeaf()) {
+                recordCount += count;
+            } else {
+                System.arraycopy(source.children, fromIndex, children, size, count);
+                for (int index = fromIndex; index < source.size; index++) {
+                    recordCount += source.children[index].recordCount;
+                }
+            }
+            size += count;
+        }
+    }
+
+    private long generation;
+    private Node root = new Node(0, true);
+
+    /** Returns a copy that any thread may read while this tree changes. */
+    KeyTree takeSnapshot() {
+        KeyTree copy = new KeyTree();
+        copy.root = root;
+        copy.generation = ++generation;
+        return copy;
+    }
+
+    int getRecordCount() {
+        return root.recordCount;
+    }
+
+    byte @Nullable [] get(byte[] key) {
+        Node node = root;
+        while (!node.isLeaf()) {
+            node = node.children[node.findIndex(key)];
+        }
+        int index = node.search(key, 0);
+        return index >= 0 ? node.records[index] : null;
+    }
+
+    /** Stores {@code record} under its key, {@code key}, and returns the record that it replaces. */
+    byte @Nullable [] put(byte[] key, byte[] record) {
+        root = makeMutable(root);
+        byte[] previous = put(root, key, record);
+        if (root.size == NODE_CAPACITY) {
+            Node parent = new Node(generation, false);
+            parent.insertSlot(0, Records.encodeTombstone(root.records[0], 0));
+            parent.children[0] = root;
+            parent.recordCount = root.recordCount;
+            splitChild(parent, 0);
+            root = parent;
+        }
+        return previous;
+    }
+
+    private byte @Nullable [] put(Node node, byte[] key, byte[] record) {
+        byte[] previous = null;
+        if (node.isLeaf()) {
+            int index = node.search(key, 0);
+            if (index >= 0) {
+                previous = node.records[index];
+                node.records[index] = record;
+            } else {
+                node.insertSlot(~index, record);
+            }
+        } else {
+            int index = node.findIndex(key);
+            Node child = getMutableChild(node, index);
+            previous = put(child, key, record);
+            if (child.size == NODE_CAPACITY) {
+                splitChild(node, index);
+            }
+        }
+        if (previous == null) {
+            node.recordCount++;
+        }
+        return previous;
+    }
+
+    private void splitChild(Node parent, int index) {
+        Node left = parent.children[index];
+        Node right = new Node(generation, left.isLeaf());
+        right.appendSlots(left, NODE_CAPACITY / 2);
+        left.truncate(NODE_CAPACITY / 2);
+        left.recordCount -= right.recordCount;
+        // A separator is a copy of the key, so that it does not keep a replaced value reachable.
+        parent.insertSlot(index + 1, Records.encodeTombstone(right.records[0], 0));
+        parent.children[index + 1] = right;
+    }
+
+    /** Removes the record of {@code key}, which must be present. */
+    void remove(byte[] key) {
+        root = makeMutable(root);
+        remove(root, key);
+        while (!root.isLeaf() && root.size == 1) {
+            root = root.children[0];
+        }
+    }
+
+    private void remove(Node node, byte[] key) {
+        node.recordCount--;
+        if (node.isLeaf()) {
+            int index = node.search(key, 0);
+            if (index < 0) {
+                throw new IllegalStateException("key=" + Arrays.toString(key) + " is not in the tree");
+            }
+            node.removeSlot(index);
+            return;
+        }
+        int index = node.findIndex(key);
+        Node child = getMutableChild(node, index);
+        remove(child, key);
+        if (child.size == 0) {
+            node.removeSlot(index);
+        } else if (!mergeChildren(node, index)) {
+            mergeChildren(node, index - 1);
+        }
+    }
+
+    /** Merges the child at {@code leftIndex} and its successor if both exist and are small. */
+    private boolean mergeChildren(Node parent, int leftIndex) {
+        if (leftIndex < 0
+                || leftIndex + 1 >= parent.size
+                || parent.children[leftIndex].size + parent.children[leftIndex + 1].size > MERGED_NODE_MAX_SIZE) {
+            return false;
+        }
+        Node left = getMutableChild(parent, leftIndex);
+        int boundaryIndex = left.size;
+        left.appendSlots(parent.children[leftIndex + 1], 0);
+        if (!left.isLeaf()) {
+            left.records[boundaryIndex] = parent.records[leftIndex + 1];
+        }
+        parent.removeSlot(leftIndex + 1);
+        return true;
+    }
+
+    private Node getMutableChild(Node parent, int index) {
+        if (parent.children[index].generation != generation) {
+            parent.children[index] = makeMutable(parent.children[index]);
+        }
+        return parent.children[index];
+    }
+
+    private Node makeMutable(Node node) {
+        if (node.generation == generation) {
+            return node;
+        }
+        Node copy = new Node(generation, node.isLeaf());
+        copy.appendSlots(node, 0);
+        return copy;
+    }
+
+    /** Counts in logarithmic time. */
+    int countRecords(KeyRange range) {
+        if (range.isSingleKey) {
+            return get(range.start) == null ? 0 : 1;
+        }
+        int endRank = range.end == null ? root.recordCount : countRecordsBelow(range.end);
+        return Math.max(0, endRank - countRecordsBelow(range.start));
+    }
+
+    private int countRecordsBelow(byte[] key) {
+        int count = 0;
+        Node node = root;
+        while (!node.isLeaf()) {
+            int childIndex = node.findIndex(key);
+            for (int index = 0; index < childIndex; index++) {
+                count += node.children[index].recordCount;
+            }
+            node = node.children[childIndex];
+        }
+        return count + node.findIndex(key);
+    }
+
+    /** Visits records in key order until {@code visitor} returns false, in which case the result is false. */
+    boolean scan(KeyRange range, boolean descending, Predicate<byte[]> visitor) {
+        if (range.isSingleKey) {
+            byte[] record = get(range.start);
+            return record == null || visitor.test(record);
+        }
+        return scan(root, range.start, range.end, descending, visitor);
+    }
+
+    private static boolean scan(
+            Node node, byte @Nullable [] start, byte @Nullable [] end, boolean descending, Predicate<byte[]> visitor) {
+        int first = start == null ? 0 : node.findIndex(start);
+        int last = end == null ? node.size - 1 : node.findIndex(end) - (node.isLeaf() ? 1 : 0);
+        for (int step = 0; step <= last - first; step++) {
+            int index = descending ? last - step : first + step;
+            boolean proceed = node.isLeaf()
+                    ? visitor.test(node.records[index])
+                    : scan(
+                            node.children[index],
+                            index == first ? start : null,
+                            index == last ? end : null,
+                            descending,
+                            visitor);
+            if (!proceed) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,94 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.format.LogEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the entries of one primary, and remembers them until they are applied. Also defines their encoding. */
+final class LogWriter {
+    private static final byte FORMAT_VERSION = 1;
+
+    /** An appended entry; {@code request} and {@code caller} are null for an entry that no client waits for. */
+    record Submission(
+            long opNumber,
+            LogEntry entry,
+            @Nullable Request request,
+            @Nullable Caller caller) {}
+
+    private final ServiceContext context;
+    private final ArrayDeque<Submission> submissions = new ArrayDeque<>();
+    private @Nullable LogEntry unsubmittedFirstEntry;
+
+    /** @param firstEntry precedes every other entry of this primary in the log, even if the log is full at first */
+    LogWriter(ServiceContext context, @Nullable LogEntry firstEntry) {
+        this.context = context;
+        this.unsubmittedFirstEntry = firstEntry;
+    }
+
+    /** Returns false if the log rejected the entry. */
+    boolean submit(LogEntry.Builder entry) {
+        return submit(entry.build(), null, null);
+    }
+
+    boolean submit(LogEntry entry, @Nullable Request request, @Nullable Caller caller) {
+        if (unsubmittedFirstEntry != null) {
+            if (!append(unsubmittedFirstEntry, null, null)) {
+                return false;
+            }
+            unsubmittedFirstEntry = null;
+        }
+        return append(entry, request, caller);
+    }
+
+    private boolean append(LogEntry entry, @Nullable Request request, @Nullable Caller caller) {
+        long opNumber = context.submit(encode(entry));
+        if (opNumber == ServiceContext.REJECTED) {
+            return false;
+        }
+        submissions.add(new Submission(opNumber, entry, request, caller));
+        return true;
+    }
+
+    /** Removes the oldest submission, which must be the one at {@code opNumber}. */
+    Submission takeSubmission(long opNumber) {
+        Submission submission = submissions.poll();
+        if (submission == null || submission.opNumber() != opNumber) {
+            throw new IllegalStateException("the serving primary applies opNumber=" + opNumber
+                    + ", but its oldest submission is " + (submission == null ? "absent" : submission.opNumber()));
+        }
+        return submission;
+    }
+
+    Collection<Submission> getSubmissions() {
+        return submissions;
+    }
+
+    private static byte[] encode(LogEntry entry) {
+        byte[] command = new byte[1 + entry.getSerializedSize()];
+        command[0] = FORMAT_VERSION;
+        try {
+            entry.writeTo(CodedOutputStream.newInstance(command, 1, command.length - 1));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return command;
+    }
+
+    static LogEntry decode(long opNumber, byte[] command) {
+        if (command[0] != FORMAT_VERSION) {
+            throw new IllegalStateException("version=" + command[0] + " of the entry at opNumber=" + opNumber
+                    + " is unknown; this build reads version " + FORMAT_VERSION);
+        }
+        try {
+            return LogEntry.parser().parseFrom(command, 1, command.length - 1);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("the entry at opNumber=" + opNumber + " is malformed", exception);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import io.viewstamp.statemachine.format.SnapshotHeader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The snapshot format: a magic number and a version; a {@link SnapshotHeader}; the revision and the compaction
+ * revision; the current records in key order; and the history, newest first. A change stores only the state that it
+ * replaced, because its result is the current record or what the key's next change replaced.
+ */
+final class NamespaceSnapshot implements Snapshot {
+    private static final int MAGIC = 0x534e5356;
+    private static final int FORMAT_VERSION = 1;
+    private static final int BUFFER_BYTES = 64 * 1024;
+
+    private final SnapshotHeader header;
+    private final long revision;
+    private final long compactRevision;
+    private final KeyTree tree;
+    private final History.Change[] changes;
+
+    NamespaceSnapshot(NamespaceState state) {
+        SnapshotHeader.Builder builder = SnapshotHeader.newBuilder()
+                .setLifecycle(state.lifecycle)
+                .setSettings(state.settings)
+                .setQuotaBytes(state.quotaBytes);
+        state.sessions.captureState(builder);
+        state.elections.captureState(builder);
+        state.clients.captureState(builder);
+        header = builder.build();
+        revision = state.keys.getRevision();
+        compactRevision = state.keys.getCompactRevision();
+        tree = state.keys.tree.takeSnapshot();
+        changes = state.keys.history.copyChanges(state.keys.history.getChangeCount());
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+        CodedOutputStream encoder = CodedOutputStream.newInstance(output, BUFFER_BYTES);
+        encoder.writeFixed32NoTag(MAGIC);
+        encoder.writeFixed32NoTag(FORMAT_VERSION);
+        encoder.writeMessageNoTag(header);
+        encoder.writeInt64NoTag(revision);
+        encoder.writeInt64NoTag(compactRevision);
+        List<byte[]> records = new ArrayList<>(tree.getRecordCount());
+        tree.scan(KeyRange.ALL, false, records::add);
+        encoder.writeInt32NoTag(records.size());
+        for (byte[] record : records) {
+            encoder.writeByteArrayNoTag(record);
+        }
+        encoder.writeInt32NoTag(changes.length);
+        for (History.Change change : Arrays.asList(changes).reversed()) {
+            encoder.writeInt64NoTag(change.revision);
+            encoder.writeByteArrayNoTag(
+                    change.previous == null ? Records.encodeTombstone(change.record, 0) : change.previous);
+        }
+        encoder.flush();
+    }
+
+    /** Reads a snapshot; buffering may consume bytes of {@code input} beyond its end. */
+    static NamespaceState readState(InputStream input) throws IOException {
+        CodedInputStream decoder = CodedInputStream.newInstance(input, BUFFER_BYTES);
+        int magic = decoder.readFixed32();
+        if (magic != MAGIC) {
+            throw new IOException("magic=0x" + Integer.toHexString(magic) + " is not that of a namespace snapshot");
+        }
+        int version = decoder.readFixed32();
+        if (version != FORMAT_VERSION) {
+            throw new IOException(
+                    "snapshot version=" + version + " is unknown; this build reads version " + FORMAT_VERSION);
+        }
+        SnapshotHeader header = decoder.readMessage(SnapshotHeader.parser(), ExtensionRegistryLite.getEmptyRegistry());
+        NamespaceState state = new NamespaceState();
+        state.lifecycle = header.getLifecycle();
+        state.settings = header.getSettings();
+        state.quotaBytes = header.getQuotaBytes();
+        state.sessions.restoreState(header);
+        state.elections.restoreState(header, state.sessions);
+        state.clients.restoreState(header);
+        state.effects.clear();
+        long revision = decoder.readInt64();
+        state.keys.setRevisions(revision, decoder.readInt64());
+        for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
+            state.keys.load(readRecord(decoder));
+        }
+        readHistory(decoder, state.keys);
+        return state;
+    }
+
+    private static void readHistory(CodedInputStream decoder, KeyStore keys) throws IOException {
+        // By key, the state before the oldest change read so far.
+        Map<ByteString, byte[]> replacedRecords = new HashMap<>();
+        ArrayDeque<byte[]> resultsAndReplaced = new ArrayDeque<>();
+        for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
+            long revision = decoder.readInt64();
+            byte[] replaced = readRecord(decoder);
+            byte[] result = replacedRecords.put(Records.getKey(replaced), replaced);
+            if (result == null) {
+                result = keys.tree.get(Records.copyKey(replaced));
+            }
+            if (result == null || Records.isTombstone(result)) {
+                result = Records.encodeTombstone(replaced, revision);
+            }
+            if (Records.getModRevision(result) != revision) {
+                throw new IOException("the change at revision=" + revision + " resulted in mod_revision="
+                        + Records.getModRevision(result));
+            }
+            resultsAndReplaced.push(replaced);
+            resultsAndReplaced.push(result);
+        }
+        while (!resultsAndReplaced.isEmpty()) {
+            byte[] result = resultsAndReplaced.pop();
+            byte[] replaced = resultsAndReplaced.pop();
+            keys.history.append(result, Records.isTombstone(replaced) ? null : replaced);
+        }
+    }
+
+    private static byte[] readRecord(CodedInputStream decoder) throws IOException {
+        decoder.resetSizeCounter();
+        byte[] record = decoder.readByteArray();
+        if (!Records.isWellFormed(record)) {
+            throw new IOException("the snapshot has a malformed record of " + record.length + " bytes");
+        }
+        return record;
+    }
+}

@@ -1,0 +1,281 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.ActivateRequest;
+import io.viewstamp.protocol.CampaignRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.ImportRequest;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.LeaveShardSetRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.format.SessionList;
+import io.viewstamp.statemachine.format.Settings;
+import java.util.function.Consumer;
+
+/** The replicated state of a namespace: a function of the log alone, with no access to a clock. */
+final class NamespaceState {
+    final Effects effects = new Effects();
+    final KeyStore keys = new KeyStore();
+    final SessionTable sessions = new SessionTable();
+    final Elections elections = new Elections(effects);
+    final ClientTable clients = new ClientTable();
+    NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
+    Settings settings = Settings.getDefaultInstance();
+    long quotaBytes;
+
+    static boolean isLifecycleCommand(Command command) {
+        return command.hasImportKeys() || command.hasActivate() || command.hasSeal();
+    }
+
+    boolean isActive() {
+        return lifecycle == NamespaceInfo.Lifecycle.ACTIVE;
+    }
+
+    void checkActive() {
+        checkNotSealed();
+        if (!isActive()) {
+            throw new RequestException(FailureCode.UNAVAILABLE, "the namespace is not active yet");
+        }
+    }
+
+    private void checkNotSealed() {
+        if (lifecycle == NamespaceInfo.Lifecycle.SEALED) {
+            throw newSealedException();
+        }
+    }
+
+    static RequestException newSealedException() {
+        return new RequestException(FailureCode.NAMESPACE_NOT_FOUND, "the namespace is deleted");
+    }
+
+    NamespaceInfo getInfo() {
+        return NamespaceInfo.newBuilder()
+                .setLifecycle(lifecycle)
+                .setRevision(keys.getRevision())
+                .setCompactRevision(keys.getCompactRevision())
+                .setKeyCount(keys.tree.getRecordCount())
+                .setStoredBytes(keys.getStoredBytes())
+                .setQuotaBytes(quotaBytes)
+                .setSessionCount(sessions.getSessions().size())
+                .setLongestGrantTtlMillis(
+                        lifecycle == NamespaceInfo.Lifecycle.SEALED ? elections.getLongestGrantTtlMillis() : 0)
+                .addAllShardSets(elections.getShardSetNames())
+                .build();
+    }
+
+    /** Executes an entry, fills {@link #effects}, and returns the response to a write, without its id. */
+    Response apply(long opNumber, LogEntry entry) {
+        effects.clear();
+        if (entry.hasWrite()) {
+            try {
+                return applyWrite(opNumber, entry);
+            } catch (RequestException exception) {
+                return toResponse(exception);
+            }
+        }
+        if (isActive()) {
+            applyInternalEntry(opNumber, entry);
+            commitRevision();
+        }
+        return Response.getDefaultInstance();
+    }
+
+    private void applyInternalEntry(long opNumber, LogEntry entry) {
+        switch (entry.getBodyCase()) {
+            case EXPIRE_SESSIONS -> forEachSession(entry.getExpireSessions(), this::endSession);
+            case RENEW_SESSIONS -> forEachSession(entry.getRenewSessions(), sessions::clearIdle);
+            case MARK_SESSIONS_IDLE -> sessions.markAllIdle();
+            case SERVING_CLOCK_MILLIS -> sessions.servingClockMillis = entry.getServingClockMillis();
+            case END_HOLD_ID -> elections.endHold(entry.getEndHoldId());
+            case COMPACT_REVISION -> {
+                if (entry.getCompactRevision() > keys.getCompactRevision()) {
+                    keys.compact(entry.getCompactRevision());
+                }
+            }
+            case WRITE, BODY_NOT_SET ->
+                throw new IllegalStateException("the entry at opNumber=" + opNumber + " has no known body");
+        }
+    }
+
+    private void forEachSession(SessionList references, Consumer<Session> action) {
+        for (SessionRef reference : references.getSessionsList()) {
+            Session session = sessions.findSession(reference);
+            if (session != null) {
+                action.accept(session);
+            }
+        }
+    }
+
+    private Response applyWrite(long opNumber, LogEntry entry) {
+        Write write = entry.getWrite();
+        // Lifecycle commands are idempotent, and must work while no client can register.
+        boolean isLifecycleCommand = isLifecycleCommand(write.getCommand());
+        if (!isLifecycleCommand) {
+            checkActive();
+        }
+        if (isLifecycleCommand || write.getClientId() == 0) {
+            return executeAtomically(opNumber, entry);
+        }
+        Response result = clients.findResult(write);
+        if (result == null) {
+            result = executeAtomically(opNumber, entry);
+            clients.addResult(write.getClientId(), result, settings);
+        }
+        return result;
+    }
+
+    /** Only key changes are rolled back: every other command checks its preconditions before its first change. */
+    private Response executeAtomically(long opNumber, LogEntry entry) {
+        Command command = entry.getWrite().getCommand();
+        long initialBytes = keys.getStoredBytes();
+        CommandResult.Builder result = CommandResult.newBuilder();
+        try {
+            if (command.hasFence()) {
+                elections.checkFence(command.getFence());
+            }
+            executeCommand(opNumber, entry, result);
+            if (isActive() && keys.getStoredBytes() > Math.max(quotaBytes, initialBytes)) {
+                throw new RequestException(
+                        FailureCode.QUOTA_EXCEEDED,
+                        "stored_bytes=" + keys.getStoredBytes() + " would exceed quota_bytes=" + quotaBytes);
+            }
+        } catch (RequestException exception) {
+            keys.rollBack();
+            return toResponse(exception);
+        }
+        commitRevision();
+        if (command.hasCampaign()) {
+            result.setLeader(elections.getLeaderInfo(command.getCampaign().getElection(), keys.getRevision()));
+        }
+        return Response.newBuilder()
+                .setWrite(result.setRevision(keys.getRevision()))
+                .build();
+    }
+
+    private void executeCommand(long opNumber, LogEntry entry, CommandResult.Builder result) {
+        Command command = entry.getWrite().getCommand();
+        switch (command.getBodyCase()) {
+            case PUT -> result.setPut(new Transaction(this).put(command.getPut()));
+            case DELETE_RANGE -> result.setDeleteRange(new Transaction(this).deleteRange(command.getDeleteRange()));
+            case TXN -> result.setTxn(new Transaction(this).execute(command.getTxn()));
+            case COMPACT -> keys.compact(command.getCompact().getRevision());
+            case REGISTER_CLIENT -> {
+                clients.register(opNumber, settings);
+                result.setClientId(opNumber);
+            }
+            case UNREGISTER_CLIENT -> clients.unregister(entry.getWrite().getClientId());
+            case OPEN_SESSION -> {
+                Session session = sessions.openSession(command.getOpenSession(), opNumber);
+                effects.openedSession = session;
+                result.setSession(describeSession(session, session.ttlMillis));
+            }
+            case CLOSE_SESSION -> endSession(sessions.getSession(command.getCloseSession()));
+            case REVOKE_SESSION -> {
+                Session session = sessions.getSession(command.getRevokeSession());
+                elections.holdGrants(session, opNumber);
+                endSession(session);
+            }
+            case CAMPAIGN -> {
+                CampaignRequest request = command.getCampaign();
+                elections.campaign(
+                        request.getElection(), sessions.getSession(request.getSession()), request.getValue());
+            }
+            case RESIGN -> {
+                ResignRequest request = command.getResign();
+                elections.resign(request.getElection(), sessions.getSession(request.getSession()), request.getToken());
+            }
+            case PROCLAIM ->
+                elections.proclaim(
+                        command.getProclaim().getFence(), command.getProclaim().getValue());
+            case JOIN_SHARD_SET -> {
+                JoinShardSetRequest request = command.getJoinShardSet();
+                elections.joinShardSet(request, sessions.getSession(request.getSession()));
+            }
+            case LEAVE_SHARD_SET -> {
+                LeaveShardSetRequest request = command.getLeaveShardSet();
+                elections.leaveShardSet(request.getShardSet(), sessions.getSession(request.getSession()));
+            }
+            case IMPORT_KEYS -> importKeys(command.getImportKeys());
+            case ACTIVATE -> activate(opNumber, command.getActivate(), entry.getSettings());
+            case SEAL -> {
+                lifecycle = NamespaceInfo.Lifecycle.SEALED;
+                result.setNamespaceInfo(getInfo());
+            }
+            case BODY_NOT_SET ->
+                throw new IllegalStateException("the command at opNumber=" + opNumber + " has no known body");
+        }
+    }
+
+    private void commitRevision() {
+        elections.settle(keys.getRevision() + 1);
+        effects.keyChangeCount = keys.commit(!effects.changedElections.isEmpty());
+    }
+
+    SessionInfo.Builder describeSession(Session session, long remainingMillis) {
+        return SessionInfo.newBuilder()
+                .setSessionId(session.id)
+                .setGeneration(session.generation)
+                .setTtlMillis(session.ttlMillis)
+                .setRemainingMillis(remainingMillis)
+                .setRevision(keys.getRevision());
+    }
+
+    private void endSession(Session session) {
+        keys.deleteSessionKeys(session.id);
+        elections.removeSession(session);
+        sessions.removeSession(session);
+        effects.endedSessions.add(session);
+    }
+
+    private void importKeys(ImportRequest request) {
+        checkNotSealed();
+        if (isActive()) {
+            throw new RequestException(FailureCode.FAILED_PRECONDITION, "import_keys is not accepted after activation");
+        }
+        for (KeyValue keyValue : request.getKeyValuesList()) {
+            long modRevision = Math.max(1, keyValue.getModRevision());
+            keys.load(Records.encode(
+                    keyValue.getKey().toByteArray(),
+                    keyValue.getValue(),
+                    Math.max(1, keyValue.getCreateRevision()),
+                    modRevision,
+                    Math.max(1, keyValue.getVersion()),
+                    0));
+            advanceRevisionTo(modRevision);
+        }
+    }
+
+    private void activate(long opNumber, ActivateRequest request, Settings loggedSettings) {
+        checkNotSealed();
+        if (isActive()) {
+            return;
+        }
+        lifecycle = NamespaceInfo.Lifecycle.ACTIVE;
+        settings = loggedSettings;
+        quotaBytes = request.getQuotaBytes() == 0 ? Limits.DEFAULT_QUOTA_BYTES : request.getQuotaBytes();
+        advanceRevisionTo(request.getStartRevision());
+        // After a restore the start revision is large, so the ids of the former group's sessions are not reused.
+        sessions.nextSessionId = keys.getRevision();
+        if (request.getGrantDelayMillis() > 0) {
+            elections.addHold(new Hold(opNumber, request.getGrantDelayMillis(), true));
+        }
+    }
+
+    private void advanceRevisionTo(long minRevision) {
+        long revision = Math.max(keys.getRevision(), minRevision);
+        keys.setRevisions(revision, revision);
+    }
+
+    private static Response toResponse(RequestException exception) {
+        return Response.newBuilder().setFailure(exception.getFailure()).build();
+    }
+}

@@ -1,0 +1,111 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.viewstamp.protocol.KeyValue;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * The layout of one version of a key as a single immutable array: four 8-byte fields, a 2-byte key length, the key
+ * and the value. One array costs one object header and one cache miss per comparison. Snapshots contain these arrays,
+ * so a change of the layout needs a new snapshot version.
+ */
+final class Records {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int CREATE_REVISION_OFFSET = 0;
+    private static final int MOD_REVISION_OFFSET = 8;
+    private static final int VERSION_OFFSET = 16;
+    private static final int SESSION_ID_OFFSET = 24;
+    private static final int KEY_LENGTH_OFFSET = 32;
+    static final int HEADER_BYTES = 34;
+
+    private Records() {}
+
+    static byte[] encode(
+            byte[] key, ByteString value, long createRevision, long modRevision, long version, long sessionId) {
+        byte[] record = new byte[HEADER_BYTES + key.length + value.size()];
+        LONGS.set(record, CREATE_REVISION_OFFSET, createRevision);
+        LONGS.set(record, MOD_REVISION_OFFSET, modRevision);
+        LONGS.set(record, VERSION_OFFSET, version);
+        LONGS.set(record, SESSION_ID_OFFSET, sessionId);
+        CHARS.set(record, KEY_LENGTH_OFFSET, (char) key.length);
+        System.arraycopy(key, 0, record, HEADER_BYTES, key.length);
+        value.copyTo(record, HEADER_BYTES + key.length);
+        return record;
+    }
+
+    /** Returns a record with the key of {@code record}, no value and version 0, which stands for an absent key. */
+    static byte[] encodeTombstone(byte[] record, long revision) {
+        return encode(copyKey(record), ByteString.EMPTY, 0, revision, 0, 0);
+    }
+
+    static boolean isTombstone(byte[] record) {
+        return getVersion(record) == 0;
+    }
+
+    static boolean isWellFormed(byte[] record) {
+        return record.length > HEADER_BYTES && getKeyEnd(record) <= record.length;
+    }
+
+    static long getCreateRevision(byte[] record) {
+        return (long) LONGS.get(record, CREATE_REVISION_OFFSET);
+    }
+
+    static long getModRevision(byte[] record) {
+        return (long) LONGS.get(record, MOD_REVISION_OFFSET);
+    }
+
+    static long getVersion(byte[] record) {
+        return (long) LONGS.get(record, VERSION_OFFSET);
+    }
+
+    static long getSessionId(byte[] record) {
+        return (long) LONGS.get(record, SESSION_ID_OFFSET);
+    }
+
+    /** Returns the size of the header and the key. */
+    static int getKeyEnd(byte[] record) {
+        return HEADER_BYTES + (char) CHARS.get(record, KEY_LENGTH_OFFSET);
+    }
+
+    static byte[] copyKey(byte[] record) {
+        return Arrays.copyOfRange(record, HEADER_BYTES, getKeyEnd(record));
+    }
+
+    /** Returns a view that keeps the whole record reachable. */
+    static ByteString getKey(byte[] record) {
+        return UnsafeByteOperations.unsafeWrap(record, HEADER_BYTES, getKeyEnd(record) - HEADER_BYTES);
+    }
+
+    static ByteString getValue(byte[] record) {
+        int keyEnd = getKeyEnd(record);
+        return UnsafeByteOperations.unsafeWrap(record, keyEnd, record.length - keyEnd);
+    }
+
+    static int compareToKey(byte[] record, byte[] key) {
+        return Arrays.compareUnsigned(record, HEADER_BYTES, getKeyEnd(record), key, 0, key.length);
+    }
+
+    static int compareKeys(byte[] left, byte[] right) {
+        return Arrays.compareUnsigned(left, HEADER_BYTES, getKeyEnd(left), right, HEADER_BYTES, getKeyEnd(right));
+    }
+
+    static int compareValues(byte[] left, byte[] right) {
+        return Arrays.compareUnsigned(left, getKeyEnd(left), left.length, right, getKeyEnd(right), right.length);
+    }
+
+    static KeyValue toKeyValue(byte[] record, boolean withValue) {
+        return KeyValue.newBuilder()
+                .setKey(getKey(record))
+                .setValue(withValue ? getValue(record) : ByteString.EMPTY)
+                .setCreateRevision(getCreateRevision(record))
+                .setModRevision(getModRevision(record))
+                .setVersion(getVersion(record))
+                .setSessionId(getSessionId(record))
+                .build();
+    }
+}

@@ -1,0 +1,36 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.Response;
+
+/** One open stream. While its caller is not writable it buffers nothing, and later catches up from the state. */
+abstract class ResponseStream {
+    final Caller caller;
+    final long requestId;
+
+    /** The caller has not been sent the latest state. */
+    boolean isBehind;
+
+    ResponseStream(Caller caller, long requestId) {
+        this.caller = caller;
+        this.requestId = requestId;
+    }
+
+    /** Subscribes to changes and sends the first response. */
+    abstract void start();
+
+    /** Unsubscribes; also called for a stream that has not started. */
+    abstract void stop();
+
+    /** Sends a bounded part of what the caller has missed, and returns the work done, in visited elements. */
+    abstract int catchUp();
+
+    /** Returns true if a change may be sent now; otherwise the stream is behind from here on. */
+    final boolean checkReady() {
+        isBehind = isBehind || !caller.isWritable();
+        return !isBehind;
+    }
+
+    final void send(Response.Builder response) {
+        caller.send(response.setId(requestId).build());
+    }
+}

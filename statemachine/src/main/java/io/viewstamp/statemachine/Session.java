@@ -1,0 +1,30 @@
+package io.viewstamp.statemachine;
+
+import java.util.TreeMap;
+
+/** The replicated state of one session. Its deadline is not replicated; see {@link SessionTimers}. */
+final class Session {
+    static final long NOT_IDLE = -1;
+
+    final long id;
+    final long generation;
+    final long ttlMillis;
+
+    /** By name, the elections and shards in which the session leads or waits. */
+    final TreeMap<String, Election> elections = new TreeMap<>();
+
+    final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
+
+    /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
+    long idleSinceMillis = NOT_IDLE;
+
+    Session(long id, long generation, long ttlMillis) {
+        this.id = id;
+        this.generation = generation;
+        this.ttlMillis = ttlMillis;
+    }
+
+    boolean isIdle() {
+        return idleSinceMillis != NOT_IDLE;
+    }
+}

@@ -1,0 +1,120 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.format.SessionState;
+import io.viewstamp.statemachine.format.SnapshotHeader;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of a namespace, and the replicated value of the clock against which they expire. */
+final class SessionTable {
+    private static final int MAX_SESSION_COUNT = 1_000_000;
+
+    /** In the order of opening, which a snapshot preserves. */
+    private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+
+    private int idleSessionCount;
+    long nextSessionId = 1;
+
+    /** A lower bound of the total time for which primaries have served. */
+    long servingClockMillis;
+
+    Collection<Session> getSessions() {
+        return sessions.values();
+    }
+
+    boolean hasIdleSessions() {
+        return idleSessionCount > 0;
+    }
+
+    /** @param generation 0 matches any */
+    @Nullable
+    Session findSession(long id, long generation) {
+        Session session = sessions.get(id);
+        return session != null && (generation == 0 || generation == session.generation) ? session : null;
+    }
+
+    @Nullable
+    Session findSession(SessionRef reference) {
+        return findSession(reference.getSessionId(), reference.getGeneration());
+    }
+
+    Session getSession(long id, long generation) {
+        Session session = findSession(id, generation);
+        if (session == null) {
+            throw newNotFoundException(id);
+        }
+        return session;
+    }
+
+    Session getSession(SessionRef reference) {
+        return getSession(reference.getSessionId(), reference.getGeneration());
+    }
+
+    static RequestException newNotFoundException(long id) {
+        return new RequestException(FailureCode.SESSION_NOT_FOUND, "session_id=" + id + " has ended or never existed");
+    }
+
+    Session openSession(OpenSessionRequest request, long generation) {
+        long id = request.getSessionId();
+        if (sessions.containsKey(id)) {
+            throw new RequestException(FailureCode.ALREADY_EXISTS, "session_id=" + id + " is in use");
+        }
+        if (sessions.size() >= MAX_SESSION_COUNT) {
+            throw new RequestException(
+                    FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + MAX_SESSION_COUNT + " sessions");
+        }
+        while (id == 0 || sessions.containsKey(id)) {
+            id = nextSessionId++;
+        }
+        Session session = new Session(id, generation, request.getTtlMillis());
+        sessions.put(id, session);
+        return session;
+    }
+
+    void removeSession(Session session) {
+        clearIdle(session);
+        sessions.remove(session.id);
+    }
+
+    void markAllIdle() {
+        for (Session session : sessions.values()) {
+            if (!session.isIdle()) {
+                session.idleSinceMillis = servingClockMillis;
+            }
+        }
+        idleSessionCount = sessions.size();
+    }
+
+    void clearIdle(Session session) {
+        if (session.isIdle()) {
+            session.idleSinceMillis = Session.NOT_IDLE;
+            idleSessionCount--;
+        }
+    }
+
+    void captureState(SnapshotHeader.Builder header) {
+        header.setNextSessionId(nextSessionId).setServingClockMillis(servingClockMillis);
+        for (Session session : sessions.values()) {
+            header.addSessions(SessionState.newBuilder()
+                    .setId(session.id)
+                    .setGeneration(session.generation)
+                    .setTtlMillis(session.ttlMillis)
+                    .setIdleSinceMillis(session.idleSinceMillis));
+        }
+    }
+
+    void restoreState(SnapshotHeader header) {
+        nextSessionId = header.getNextSessionId();
+        servingClockMillis = header.getServingClockMillis();
+        for (SessionState state : header.getSessionsList()) {
+            Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis());
+            session.idleSinceMillis = state.getIdleSinceMillis();
+            idleSessionCount += session.isIdle() ? 1 : 0;
+            sessions.put(session.id, session);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.format.SessionList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The primary's session deadlines, on the {@link ServingClock}.
+ *
+ * <p>A renewal normally writes no log entry, so a new primary must assume that every session was renewed just before
+ * the view change. To keep repeated view changes from extending a dead session forever, its first entry marks all
+ * sessions idle. The renewal of an idle session is acknowledged only after a log entry has cleared the mark. A session
+ * that is still idle at the next view change has therefore had no acknowledged renewal since it was marked, and keeps
+ * its deadline. The primary logs the serving clock while idle sessions exist, so that its successor continues from
+ * there.
+ */
+final class SessionTimers {
+    private static final int MAX_SESSIONS_PER_EXPIRY = 256;
+    private static final long MIN_CLOCK_ENTRY_INTERVAL_MILLIS = 100;
+    private static final long MAX_CLOCK_ENTRY_INTERVAL_MILLIS = 60_000;
+
+    private static final class Timer {
+        final Session session;
+        long deadlineMillis;
+
+        /** The timer's position in the queue. A renewal changes only the deadline; the position follows when due. */
+        long queuedDeadlineMillis;
+
+        /** An expiry entry is in the log. */
+        boolean isExpiring;
+
+        Timer(Session session) {
+            this.session = session;
+        }
+    }
+
+    private final SessionTable sessions;
+    private final ServingClock clock;
+    private final LogWriter log;
+    private final Long2ObjectOpenHashMap<Timer> timers = new Long2ObjectOpenHashMap<>();
+    private final TreeSet<Timer> queue =
+            new TreeSet<>(Comparator.<Timer>comparingLong(timer -> timer.queuedDeadlineMillis)
+                    .thenComparingLong(timer -> timer.session.id));
+    private boolean isMarkPending;
+    private long shortestTtlMillis = Long.MAX_VALUE;
+    private long nextClockEntryElapsedMillis = MIN_CLOCK_ENTRY_INTERVAL_MILLIS;
+
+    SessionTimers(SessionTable sessions, ServingClock clock, LogWriter log) {
+        this.sessions = sessions;
+        this.clock = clock;
+        this.log = log;
+        this.isMarkPending = createFirstEntry(sessions) != null;
+        long nowMillis = clock.getMillis();
+        for (Session session : sessions.getSessions()) {
+            addTimer(session, session.isIdle() ? session.idleSinceMillis : nowMillis);
+        }
+    }
+
+    /** Returns the entry with which a new primary must begin, if any. */
+    static @Nullable LogEntry createFirstEntry(SessionTable sessions) {
+        return sessions.getSessions().isEmpty()
+                ? null
+                : LogEntry.newBuilder()
+                        .setMarkSessionsIdle(Empty.getDefaultInstance())
+                        .build();
+    }
+
+    private void addTimer(Session session, long renewalMillis) {
+        Timer timer = new Timer(session);
+        extendDeadline(timer, renewalMillis);
+        enqueueTimer(timer);
+        timers.put(session.id, timer);
+        shortestTtlMillis = Math.min(shortestTtlMillis, session.ttlMillis);
+    }
+
+    private static void extendDeadline(Timer timer, long renewalMillis) {
+        // The added millisecond covers the rounding of the clock.
+        timer.deadlineMillis = renewalMillis + timer.session.ttlMillis + 1;
+    }
+
+    private void enqueueTimer(Timer timer) {
+        timer.queuedDeadlineMillis = timer.deadlineMillis;
+        queue.add(timer);
+    }
+
+    /** Returns a lower bound of the TTLs of all sessions, or {@link Long#MAX_VALUE} if there is none. */
+    long getShortestTtlMillis() {
+        return timers.isEmpty() ? Long.MAX_VALUE : shortestTtlMillis;
+    }
+
+    long getRemainingMillis(Session session) {
+        return Math.clamp(timers.get(session.id).deadlineMillis - clock.getMillis(), 0, session.ttlMillis);
+    }
+
+    void onApplied(LogEntry entry, Effects effects) {
+        isMarkPending &= !entry.hasMarkSessionsIdle();
+        if (effects.openedSession != null) {
+            addTimer(effects.openedSession, clock.getMillis());
+        }
+        for (Session session : effects.endedSessions) {
+            queue.remove(timers.remove(session.id));
+        }
+    }
+
+    /** Extends deadlines when a renewal arrives. That is safe even if the renewal is never acknowledged. */
+    void extendDeadlines(List<SessionRef> references) {
+        long nowMillis = clock.getMillis();
+        for (SessionRef reference : references) {
+            Session session = sessions.findSession(reference);
+            if (session != null) {
+                extendDeadline(timers.get(session.id), nowMillis);
+            }
+        }
+    }
+
+    /**
+     * Returns true if a renewal must not be answered before a log entry of its own is applied. Behind an expiry entry
+     * it can neither succeed, nor report an end that a view change might still discard.
+     */
+    boolean requiresLogEntry(List<SessionRef> references) {
+        for (SessionRef reference : references) {
+            Session session = sessions.findSession(reference);
+            if (session != null && (isMarkPending || session.isIdle() || timers.get(session.id).isExpiring)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasOverdueSession() {
+        return !queue.isEmpty() && findOverdueTimer(clock.getMillis()) != null;
+    }
+
+    private @Nullable Timer findOverdueTimer(long nowMillis) {
+        while (!queue.isEmpty() && queue.first().queuedDeadlineMillis <= nowMillis) {
+            if (queue.first().deadlineMillis <= nowMillis) {
+                return queue.first();
+            }
+            enqueueTimer(queue.removeFirst());
+        }
+        return null;
+    }
+
+    /** Call only after a confirmation: a primary without a quorum must not leave expiry entries in its log. */
+    void expireOverdueSessions() {
+        long nowMillis = clock.getMillis();
+        while (findOverdueTimer(nowMillis) != null) {
+            List<Timer> batch = new ArrayList<>();
+            SessionList.Builder references = SessionList.newBuilder();
+            while (batch.size() < MAX_SESSIONS_PER_EXPIRY && findOverdueTimer(nowMillis) != null) {
+                Timer timer = queue.removeFirst();
+                batch.add(timer);
+                references.addSessions(
+                        SessionRef.newBuilder().setSessionId(timer.session.id).setGeneration(timer.session.generation));
+            }
+            if (!log.submit(LogEntry.newBuilder().setExpireSessions(references))) {
+                batch.forEach(this::enqueueTimer);
+                return;
+            }
+            batch.forEach(timer -> timer.isExpiring = true);
+        }
+    }
+
+    /** Logs the serving clock at growing intervals, so that a view change loses at most a fifth of its progress. */
+    void logClockIfDue() {
+        if (!isMarkPending && !sessions.hasIdleSessions()) {
+            return;
+        }
+        long elapsedMillis = clock.getElapsedMillis();
+        if (elapsedMillis >= nextClockEntryElapsedMillis
+                && log.submit(LogEntry.newBuilder().setServingClockMillis(clock.getMillis()))) {
+            nextClockEntryElapsedMillis = elapsedMillis
+                    + Math.clamp(elapsedMillis / 4, MIN_CLOCK_ENTRY_INTERVAL_MILLIS, MAX_CLOCK_ENTRY_INTERVAL_MILLIS);
+        }
+    }
+}

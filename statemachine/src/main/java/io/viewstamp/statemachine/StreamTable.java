@@ -1,0 +1,173 @@
+package io.viewstamp.statemachine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The open streams of a primary: their lifetimes, and the scheduling of those that are behind. */
+final class StreamTable {
+    private static final int MAX_STREAM_COUNT = 262_144;
+
+    /** Bounds the catch-up work between two ticks, in visited elements; about 10 ms if all become events. */
+    private static final int CATCH_UP_BUDGET_PER_TICK = 65_536;
+
+    private final NamespaceState state;
+    private final Watches watches;
+    private final ElectionStreams electionStreams;
+    private final Map<Caller, Map<Long, ResponseStream>> streamsByCaller = new LinkedHashMap<>();
+
+    /** Streams that are behind and whose caller was writable, in round-robin order. */
+    private final LinkedHashSet<ResponseStream> catchUpQueue = new LinkedHashSet<>();
+
+    private int streamCount;
+    private int catchUpBudget = CATCH_UP_BUDGET_PER_TICK;
+
+    StreamTable(NamespaceState state) {
+        this.state = state;
+        this.watches = new Watches(state);
+        this.electionStreams = new ElectionStreams(state);
+    }
+
+    boolean isEmpty() {
+        return streamCount == 0;
+    }
+
+    /** Registers a stream before its confirmation, so that a cancellation in between finds it. */
+    ResponseStream addStream(Request request, Caller caller) {
+        if (findStream(caller, request.getId()) != null) {
+            throw new RequestException(
+                    FailureCode.INVALID_ARGUMENT, "id=" + request.getId() + " is that of an open stream");
+        }
+        if (streamCount >= MAX_STREAM_COUNT) {
+            throw new RequestException(
+                    FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + MAX_STREAM_COUNT + " streams");
+        }
+        ResponseStream stream = switch (request.getBodyCase()) {
+            case WATCH -> watches.createWatch(request, caller);
+            case OBSERVE_LEADER -> electionStreams.createLeaderStream(request, caller);
+            case WATCH_GRANTS -> electionStreams.createGrantStream(request, caller);
+            default -> throw new IllegalArgumentException("body=" + request.getBodyCase() + " opens no stream");
+        };
+        streamsByCaller.computeIfAbsent(caller, _ -> new LinkedHashMap<>()).put(request.getId(), stream);
+        streamCount++;
+        return stream;
+    }
+
+    @Nullable
+    ResponseStream findStream(Caller caller, long requestId) {
+        Map<Long, ResponseStream> streams = streamsByCaller.get(caller);
+        return streams == null ? null : streams.get(requestId);
+    }
+
+    boolean isOpen(ResponseStream stream) {
+        return stream.equals(findStream(stream.caller, stream.requestId));
+    }
+
+    void startStream(ResponseStream stream) {
+        try {
+            state.checkActive();
+            stream.start();
+        } catch (RequestException exception) {
+            failStream(stream, exception.getFailure());
+            return;
+        }
+        scheduleCatchUp(stream);
+        runCatchUp();
+    }
+
+    void removeStream(ResponseStream stream) {
+        Map<Long, ResponseStream> streams = requireNonNull(streamsByCaller.get(stream.caller));
+        streams.remove(stream.requestId);
+        if (streams.isEmpty()) {
+            streamsByCaller.remove(stream.caller);
+        }
+        streamCount--;
+        catchUpQueue.remove(stream);
+        stream.stop();
+    }
+
+    private void failStream(ResponseStream stream, Failure failure) {
+        removeStream(stream);
+        stream.send(Response.newBuilder().setFailure(failure));
+    }
+
+    void failAllStreams(Failure failure) {
+        for (Caller caller : new ArrayList<>(streamsByCaller.keySet())) {
+            copyStreams(caller).forEach(stream -> failStream(stream, failure));
+        }
+    }
+
+    private List<ResponseStream> copyStreams(Caller caller) {
+        Map<Long, ResponseStream> streams = streamsByCaller.get(caller);
+        return streams == null ? List.of() : new ArrayList<>(streams.values());
+    }
+
+    void onCallerClosed(Caller caller) {
+        copyStreams(caller).forEach(this::removeStream);
+    }
+
+    void onCallerWritable(Caller caller) {
+        copyStreams(caller).forEach(this::scheduleCatchUp);
+        runCatchUp();
+    }
+
+    void tick() {
+        catchUpBudget = CATCH_UP_BUDGET_PER_TICK;
+        runCatchUp();
+    }
+
+    void reportProgress() {
+        watches.reportProgress();
+    }
+
+    private void scheduleCatchUp(ResponseStream stream) {
+        if (stream.isBehind) {
+            catchUpQueue.add(stream);
+        }
+    }
+
+    private void runCatchUp() {
+        while (catchUpBudget > 0 && !catchUpQueue.isEmpty()) {
+            ResponseStream stream = catchUpQueue.removeFirst();
+            if (stream.caller.isWritable()) {
+                try {
+                    catchUpBudget -= 1 + stream.catchUp();
+                    scheduleCatchUp(stream);
+                } catch (RequestException exception) {
+                    failStream(stream, exception.getFailure());
+                }
+            }
+        }
+    }
+
+    void onApplied(Effects effects) {
+        if (isEmpty()) {
+            return;
+        }
+        if (state.lifecycle == NamespaceInfo.Lifecycle.SEALED) {
+            failAllStreams(NamespaceState.newSealedException().getFailure());
+            return;
+        }
+        if (effects.keyChangeCount > 0) {
+            watches.publishChanges(effects.keyChangeCount);
+        }
+        if (!effects.changedElections.isEmpty()) {
+            electionStreams.publishChanges(effects.changedElections);
+        }
+        for (Session session : effects.endedSessions) {
+            for (ResponseStream stream : electionStreams.getGrantStreams(session)) {
+                failStream(stream, SessionTable.newNotFoundException(session.id).getFailure());
+            }
+        }
+    }
+}
