@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.cluster;
 
+import io.viewstamp.cli.Main;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -45,23 +46,23 @@ public final class ChildProcesses {
     public static List<String> buildViewstampCommand(String profile, List<String> jvmOptions, List<String> arguments) {
         // The launcher passes the product's class path; under Maven there is only that of the tests.
         String classPath = System.getProperty("viewstamp.node.classpath", System.getProperty("java.class.path"));
-        return buildCommand(profile, jvmOptions, classPath, "io.viewstamp.cli.Main", arguments);
+        return buildCommand(profile, jvmOptions, classPath, Main.class, arguments);
     }
 
     /** Returns the command that runs a class of this JVM's class path under the profile "client" or "tool". */
     public static List<String> buildJavaCommand(
             String profile, List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
-        return buildCommand(profile, jvmOptions, System.getProperty("java.class.path"), mainClass.getName(), arguments);
+        return buildCommand(profile, jvmOptions, System.getProperty("java.class.path"), mainClass, arguments);
     }
 
     private static List<String> buildCommand(
-            String profile, List<String> jvmOptions, String classPath, String mainClass, List<String> arguments) {
+            String profile, List<String> jvmOptions, String classPath, Class<?> mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readJvmOptions("common"));
         command.addAll(readJvmOptions(profile));
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", classPath, mainClass));
+        command.addAll(List.of("-cp", classPath, mainClass.getName()));
         command.addAll(arguments);
         return command;
     }

@@ -1,0 +1,53 @@
+package io.viewstamp.cli.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.viewstamp.cli.command.ClientCommand;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.command.Text;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.RouteMember;
+import java.util.stream.Collectors;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** A command that changes the cluster and reports one sentence. */
+abstract class AdminCommand extends ClientCommand {
+    static final String LONG_TIMEOUT_NOTE = "The default timeout is 5m.";
+
+    /** Lets the cluster choose: 3, or 1 on a single node. */
+    static final int DEFAULT_REPLICA_COUNT = 0;
+
+    final int reportDone(String message) {
+        printResult(Text.escapeControls(message), result -> result.put("message", message));
+        return ExitCode.SUCCESS;
+    }
+
+    final int reportRoute(String message, Route route) {
+        printResult(Text.escapeControls(message + " on " + formatMembers(route)), result -> putRoute(result, route));
+        return ExitCode.SUCCESS;
+    }
+
+    static String formatMembers(Route route) {
+        return route.getMembersList().stream().map(RouteMember::getNode).collect(Collectors.joining(","));
+    }
+
+    static void putRoute(ObjectNode object, Route route) {
+        ArrayNode members = object.put("name", route.getNamespace())
+                .put("group_id", Long.toUnsignedString(route.getGroupId()))
+                .put("epoch", route.getEpoch())
+                .put("primary", route.getPrimary().isEmpty() ? null : route.getPrimary())
+                .putArray("members");
+        route.getMembersList().forEach(member -> members.addObject().put("node", member.getNode()));
+    }
+
+    static final class ReplicaCountConverter implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (!text.equals("3") && !text.equals("5")) {
+                throw new TypeConversionException("'" + text + "' is not 3 or 5");
+            }
+            return Integer.valueOf(text);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.viewstamp.cli.admin;
+
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.command.Terminal;
+import io.viewstamp.cli.command.Text;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import picocli.CommandLine.Option;
+
+/** The prompt before an operation that destroys data. */
+final class Confirmation {
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Do not ask for confirmation.")
+    boolean confirmed;
+
+    void require(Terminal terminal, String warning) {
+        if (confirmed) {
+            return;
+        }
+        terminal.error().print(Text.escapeControls(warning) + " Continue? [y/N] ");
+        terminal.error().flush();
+        String answer;
+        try {
+            answer = new BufferedReader(new InputStreamReader(terminal.input(), StandardCharsets.UTF_8)).readLine();
+        } catch (IOException e) {
+            answer = null;
+        }
+        if (answer == null) {
+            terminal.error().println();
+            throw CommandException.ofUsage("standard input has no answer; pass --yes to confirm");
+        }
+        if (!answer.strip().matches("(?i)y|yes")) {
+            throw new CommandException(ExitCode.NEGATIVE, "not confirmed; nothing was changed");
+        }
+    }
+}

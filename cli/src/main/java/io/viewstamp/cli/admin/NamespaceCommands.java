@@ -1,0 +1,164 @@
+package io.viewstamp.cli.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.command.Table;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Route;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "namespace",
+        header = "Create, list, move and delete namespaces.",
+        description = "resize, move, transfer-primary and force-recover address the catalog as \"_catalog\".",
+        subcommands = {
+            NamespaceCommands.Create.class,
+            NamespaceCommands.ListAll.class,
+            NamespaceCommands.Delete.class,
+            NamespaceCommands.Resize.class,
+            NamespaceCommands.Move.class,
+            NamespaceCommands.TransferPrimary.class,
+            NamespaceCommands.ForceRecover.class
+        })
+public final class NamespaceCommands {
+    abstract static class NamedCommand extends AdminCommand {
+        @Parameters(paramLabel = "NAME", description = "The namespace.")
+        String name = "";
+    }
+
+    @Command(name = "create", header = "Create a namespace.", description = "Exits with 1 if the name is in use.")
+    static final class Create extends NamedCommand {
+        @Option(
+                names = "--replicas",
+                paramLabel = "3|5",
+                converter = ReplicaCountConverter.class,
+                description = "Default: 3, or 1 on a cluster of one node.")
+        int replicaCount = DEFAULT_REPLICA_COUNT;
+
+        @Option(
+                names = "--nodes",
+                split = ",",
+                paramLabel = "NODE",
+                description = "The initial members, the primary first. Default: automatic placement.")
+        List<String> nodes = List.of();
+
+        @Option(names = "--quota-bytes", paramLabel = "N", description = "Limit of stored bytes. Default: 256 MiB.")
+        long quotaBytes;
+
+        @Override
+        protected int run(ViewstampClient client) {
+            Route route = client.getAdmin()
+                    .createNamespace(CreateNamespaceRequest.newBuilder()
+                            .setNamespace(name)
+                            .setReplicaCount(replicaCount == DEFAULT_REPLICA_COUNT ? nodes.size() : replicaCount)
+                            .addAllNodes(nodes)
+                            .setQuotaBytes(quotaBytes)
+                            .build());
+            return reportRoute("created namespace " + name, route);
+        }
+    }
+
+    @Command(name = "list", header = "List the namespaces.")
+    static final class ListAll extends AdminCommand {
+        @Override
+        protected int run(ViewstampClient client) {
+            List<Route> routes = client.getAdmin().listNamespaces();
+            Table table = new Table("NAMESPACE", "GROUP", "EPOCH", "PRIMARY", "MEMBERS");
+            for (Route route : routes) {
+                table.addRow(
+                        route.getNamespace(),
+                        route.getGroupId(),
+                        route.getEpoch(),
+                        route.getPrimary(),
+                        formatMembers(route));
+            }
+            printResult(table, result -> {
+                ArrayNode namespaces = result.putArray("namespaces");
+                routes.forEach(route -> putRoute(namespaces.addObject(), route));
+            });
+            return ExitCode.SUCCESS;
+        }
+    }
+
+    @Command(
+            name = "delete",
+            header = "Delete a namespace and all its data.",
+            description =
+                    "Returns once its grants have expired and the name is free. " + AdminCommand.LONG_TIMEOUT_NOTE)
+    static final class Delete extends NamedCommand {
+        @Mixin
+        Confirmation confirmation = new Confirmation();
+
+        @Override
+        protected int run(ViewstampClient client) {
+            confirmation.require(getTerminal(), "This permanently deletes namespace " + name + " and all its keys.");
+            getLongTimeoutAdmin(client).deleteNamespace(name);
+            return reportDone("deleted namespace " + name);
+        }
+    }
+
+    @Command(name = "resize", header = "Change the number of replicas.", description = AdminCommand.LONG_TIMEOUT_NOTE)
+    static final class Resize extends NamedCommand {
+        @Option(names = "--replicas", required = true, paramLabel = "3|5", converter = ReplicaCountConverter.class)
+        int replicaCount;
+
+        @Override
+        protected int run(ViewstampClient client) {
+            getLongTimeoutAdmin(client).resizeNamespace(name, replicaCount);
+            return reportDone("namespace " + name + " has " + replicaCount + " replicas");
+        }
+    }
+
+    @Command(
+            name = "move",
+            header = "Move the replicas to the given nodes.",
+            description = "The balancer may move them again unless it is paused. " + AdminCommand.LONG_TIMEOUT_NOTE)
+    static final class Move extends NamedCommand {
+        @Option(names = "--to", required = true, split = ",", paramLabel = "NODE", description = "All new members.")
+        List<String> nodes = List.of();
+
+        @Override
+        protected int run(ViewstampClient client) {
+            getLongTimeoutAdmin(client).moveNamespace(name, nodes);
+            return reportDone("namespace " + name + " is on " + String.join(",", nodes));
+        }
+    }
+
+    @Command(name = "transfer-primary", header = "Make another member the primary.")
+    static final class TransferPrimary extends NamedCommand {
+        @Option(names = "--to", required = true, paramLabel = "NODE", description = "A member of the namespace.")
+        String node = "";
+
+        @Override
+        protected int run(ViewstampClient client) {
+            client.getAdmin().transferPrimary(name, node);
+            return reportDone(node + " is the primary of namespace " + name);
+        }
+    }
+
+    @Command(
+            name = "force-recover",
+            header = "Continue a namespace that has lost its majority for good.",
+            description = "Creates a new group from a surviving replica. Acknowledged writes may be lost, and all"
+                    + " sessions and grants end. " + AdminCommand.LONG_TIMEOUT_NOTE)
+    static final class ForceRecover extends NamedCommand {
+        @Mixin
+        Confirmation confirmation = new Confirmation();
+
+        @Override
+        protected int run(ViewstampClient client) {
+            confirmation.require(
+                    getTerminal(),
+                    "Forced recovery of namespace " + name
+                            + " may lose acknowledged writes, and ends all its sessions.");
+            Route route = getLongTimeoutAdmin(client).forceRecovery(name);
+            getTerminal().printDiagnostic("acknowledged writes that only the lost replicas held are lost");
+            return reportRoute("recovered namespace " + name, route);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package io.viewstamp.cli.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.viewstamp.cli.command.Table;
+import io.viewstamp.cli.command.Text;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.NodeStatus;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The text and JSON forms of the cluster's status. In JSON, ids are strings, as they can exceed 53 bits. */
+final class StatusFormat {
+    private StatusFormat() {}
+
+    static String formatText(ClusterStatus status) {
+        String summary = status.getClusterId() == 0
+                ? "The cluster is not initialized; run 'viewstamp init'"
+                : "Cluster " + formatClusterId(status) + ", balancer "
+                        + (status.getBalancerPaused() ? "paused" : "running");
+        List<String> sections = new ArrayList<>();
+        sections.add(summary + " (reported by " + Text.escapeControls(status.getReportingNode()) + ")");
+
+        Table nodes = new Table("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "PRIMARIES");
+        for (NodeStatus node : status.getNodesList()) {
+            nodes.addRow(
+                    node.getName(),
+                    node.getAddress(),
+                    node.getZone(),
+                    node.getState(),
+                    node.getReplicaCount(),
+                    node.getPrimaryCount());
+        }
+        sections.add(nodes.toString());
+
+        List<NamespaceStatus> groups = new ArrayList<>(status.getNamespacesList());
+        if (status.hasCatalog()) {
+            groups.add(status.getCatalog());
+        }
+        if (!groups.isEmpty()) {
+            sections.add(formatGroups(groups));
+        }
+        groups.stream()
+                .filter(group -> !group.getWaitingFor().isEmpty())
+                .forEach(group -> sections.add(formatProblem(group)));
+        return String.join("\n\n", sections);
+    }
+
+    private static String formatGroups(List<NamespaceStatus> groups) {
+        Table table = new Table("NAMESPACE", "SERVING", "EPOCH", "VIEW", "PRIMARY", "BYTES", "MEMBERS");
+        for (NamespaceStatus group : groups) {
+            String members = group.getMembersList().stream()
+                    .map(member -> member.getStatus().equals("normal")
+                            ? member.getNode()
+                            : member.getNode() + "(" + member.getStatus() + ")")
+                    .collect(Collectors.joining(","));
+            table.addRow(
+                    group.getName(),
+                    group.getServing() ? "yes" : "no",
+                    group.getEpoch(),
+                    group.getView(),
+                    group.getPrimary(),
+                    group.getStoredBytes(),
+                    members);
+        }
+        return table.toString();
+    }
+
+    private static String formatProblem(NamespaceStatus group) {
+        String problem = Text.escapeControls(group.getName() + " waits for: " + group.getWaitingFor());
+        return group.getRemedy().isEmpty()
+                ? problem
+                : problem + "\n  remedy: " + Text.escapeControls(group.getRemedy());
+    }
+
+    static void putStatus(ObjectNode result, ClusterStatus status) {
+        result.put("cluster_id", status.getClusterId() == 0 ? null : formatClusterId(status))
+                .put("reporting_node", status.getReportingNode())
+                .put("balancer_paused", status.getBalancerPaused());
+        ArrayNode nodes = result.putArray("nodes");
+        for (NodeStatus node : status.getNodesList()) {
+            ArrayNode staleGroupIds = nodes.addObject()
+                    .put("name", node.getName())
+                    .put("address", node.getAddress())
+                    .put("zone", node.getZone())
+                    .put("state", node.getState())
+                    .put("replica_count", node.getReplicaCount())
+                    .put("primary_count", node.getPrimaryCount())
+                    .putArray("stale_group_ids");
+            node.getStaleGroupIdsList().forEach(groupId -> staleGroupIds.add(Long.toUnsignedString(groupId)));
+        }
+        ArrayNode namespaces = result.putArray("namespaces");
+        status.getNamespacesList().forEach(group -> putGroup(namespaces.addObject(), group));
+        if (status.hasCatalog()) {
+            putGroup(result.putObject("catalog"), status.getCatalog());
+        }
+    }
+
+    private static void putGroup(ObjectNode object, NamespaceStatus group) {
+        object.put("name", group.getName())
+                .put("group_id", Long.toUnsignedString(group.getGroupId()))
+                .put("epoch", group.getEpoch())
+                .put("view", group.getView())
+                .put("primary", emptyToNull(group.getPrimary()))
+                .put("serving", group.getServing())
+                .put("stored_bytes", group.getStoredBytes())
+                .put("waiting_for", emptyToNull(group.getWaitingFor()))
+                .put("remedy", emptyToNull(group.getRemedy()));
+        ArrayNode members = object.putArray("members");
+        for (MemberStatus member : group.getMembersList()) {
+            members.addObject()
+                    .put("node", member.getNode())
+                    .put("status", member.getStatus())
+                    .put("epoch", member.getEpoch())
+                    .put("view", member.getView())
+                    .put("op_number", member.getOpNumber())
+                    .put("commit_number", member.getCommitNumber());
+        }
+    }
+
+    private static String formatClusterId(ClusterStatus status) {
+        return HexFormat.of().toHexDigits(status.getClusterId());
+    }
+
+    private static @Nullable String emptyToNull(String text) {
+        return text.isEmpty() ? null : text;
+    }
+}

@@ -1,0 +1,122 @@
+package io.viewstamp.cli.command;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.viewstamp.client.Admin;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.StatusRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A command that talks to a cluster. */
+public abstract class ClientCommand extends BaseCommand {
+    public static final String DEFAULT_NAMESPACE = "default";
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+
+    /** The result is known by then; an unclosed client only leaves state that expires. */
+    private static final long CLOSE_TIMEOUT_MILLIS = 1000;
+
+    @Option(
+            names = "--endpoints",
+            order = 90,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Nodes to contact first. Default: $VIEWSTAMP_ENDPOINTS, or 127.0.0.1:7401.")
+    List<Address> endpoints = List.of();
+
+    @Option(
+            names = {"-n", "--namespace"},
+            order = 91,
+            paramLabel = "NAME",
+            description = "Default: $VIEWSTAMP_NAMESPACE, or \"default\".")
+    @Nullable
+    String namespace;
+
+    @Option(
+            names = "--timeout",
+            order = 92,
+            paramLabel = "DURATION",
+            description = "Time limit of a request, retries included. Default: 10s, unless stated above.")
+    @Nullable
+    Duration timeout;
+
+    @Option(names = "--json", order = 93, description = "Print the result as JSON.")
+    boolean json;
+
+    /** Returns an {@link ExitCode}. */
+    protected abstract int run(ViewstampClient client) throws InterruptedException;
+
+    @Override
+    protected final int run() throws InterruptedException {
+        ViewstampClient client = ViewstampClient.builder()
+                .endpoints(getEndpoints())
+                .timeout(getTimeout(DEFAULT_TIMEOUT))
+                .build();
+        try {
+            return run(client);
+        } finally {
+            client.closeAsync()
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    @Override
+    protected final void loadOptions(OptionSources sources) {
+        super.loadOptions(sources);
+        sources.applyEnvironment(getTerminal().environment(), List.of("--endpoints", "--namespace", "--timeout"));
+    }
+
+    protected final List<String> getEndpoints() {
+        return Address.formatAll(endpoints.isEmpty() ? List.of(Address.DEFAULT) : endpoints);
+    }
+
+    protected final Duration getTimeout(Duration defaultTimeout) {
+        return Objects.requireNonNullElse(timeout, defaultTimeout);
+    }
+
+    protected final String getNamespaceName() {
+        return Objects.requireNonNullElse(namespace, DEFAULT_NAMESPACE);
+    }
+
+    protected final Optional<String> getExplicitNamespaceName() {
+        return Optional.ofNullable(namespace);
+    }
+
+    /** For operations that move data or wait out grants. An unreachable cluster still fails after 10 s. */
+    protected final Admin getLongTimeoutAdmin(ViewstampClient client) {
+        if (timeout == null) {
+            client.getAdmin()
+                    .getStatus(StatusRequest.newBuilder().setLocalOnly(true).build());
+        }
+        return client.getAdmin().withTimeout(getTimeout(LONG_TIMEOUT));
+    }
+
+    protected final boolean isJson() {
+        return json;
+    }
+
+    /** Prints the text, or with --json the object that the consumer fills. */
+    protected final void printResult(Object text, Consumer<ObjectNode> fields) {
+        if (json) {
+            printJson(fields);
+        } else {
+            getTerminal().printLine(text);
+        }
+    }
+
+    /** Prints one object on one line. */
+    protected final void printJson(Consumer<ObjectNode> fields) {
+        ObjectNode object = JsonNodeFactory.instance.objectNode();
+        fields.accept(object);
+        getTerminal().printLine(object);
+    }
+}

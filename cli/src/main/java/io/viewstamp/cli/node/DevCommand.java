@@ -1,0 +1,133 @@
+package io.viewstamp.cli.node;
+
+import io.viewstamp.cli.command.Address;
+import io.viewstamp.cli.command.BaseCommand;
+import io.viewstamp.cli.command.ClientCommand;
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.command.Terminal;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.server.ServerOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "dev",
+        header = "Run a local cluster in the foreground, for development.",
+        description = "All nodes run in this process and listen on 127.0.0.1. The first run initializes the cluster and"
+                + " creates the namespace \"default\"; later runs continue with its data.")
+public final class DevCommand extends BaseCommand {
+    private static final int DEFAULT_NODE_COUNT = 3;
+    private static final int MAX_NODE_COUNT = 100;
+    private static final int ZONE_COUNT = 3;
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: as many as in the last run, or 3.")
+    @Nullable
+    Integer requestedNodeCount;
+
+    @Option(names = "--data-directory", paramLabel = "DIR", description = "Default: ./viewstamp-data.")
+    Path dataDirectory = Path.of("viewstamp-data");
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The port of the first node; the others follow it. Default: 7401.")
+    int basePort = Address.DEFAULT.port();
+
+    @Override
+    protected LogLevel getDefaultLogLevel() {
+        return LogLevel.WARN;
+    }
+
+    @Override
+    protected int run() {
+        int nodeCount = chooseNodeCount();
+        if (basePort < 1 || basePort > Address.MAX_PORT - nodeCount + 1) {
+            throw CommandException.ofUsage(
+                    "--base-port " + basePort + " is not between 1 and " + (Address.MAX_PORT - nodeCount + 1));
+        }
+        List<String> endpoints = IntStream.range(0, nodeCount)
+                .mapToObj(index -> new Address(Address.DEFAULT.host(), basePort + index).toString())
+                .toList();
+        try (NodeRunner runner = new NodeRunner()) {
+            for (int index = 0; index < nodeCount; index++) {
+                String name = getNodeName(index);
+                runner.startNode(ServerOptions.createBuilder(name, endpoints.get(index), dataDirectory.resolve(name))
+                        .setSeeds(endpoints)
+                        .setZone(Character.toString('a' + index % ZONE_COUNT))
+                        .setEventLoopCount(1));
+            }
+            if (runner.runUnlessStopped(() -> prepareCluster(endpoints))) {
+                printInstructions(endpoints);
+            }
+            runner.waitForStop();
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private int chooseNodeCount() {
+        int existingCount = 0;
+        while (Files.isDirectory(dataDirectory.resolve(getNodeName(existingCount)))) {
+            existingCount++;
+        }
+        if (requestedNodeCount == null) {
+            return existingCount > 0 ? existingCount : DEFAULT_NODE_COUNT;
+        }
+        if (requestedNodeCount < 1 || requestedNodeCount > MAX_NODE_COUNT) {
+            throw CommandException.ofUsage("--nodes " + requestedNodeCount + " is not between 1 and " + MAX_NODE_COUNT);
+        }
+        if (requestedNodeCount < existingCount) {
+            throw CommandException.ofUsage("--nodes " + requestedNodeCount + " is below the " + existingCount
+                    + " nodes in " + dataDirectory + "; use another --data-directory");
+        }
+        return requestedNodeCount;
+    }
+
+    /** Returns once the namespace "default" serves. */
+    private static void prepareCluster(List<String> endpoints) {
+        try (ViewstampClient client = ViewstampClient.builder()
+                .endpoints(endpoints)
+                .timeout(START_TIMEOUT)
+                .build()) {
+            runUnlessExisting(() -> client.getAdmin().initCluster());
+            runUnlessExisting(() -> client.getAdmin().createNamespace(ClientCommand.DEFAULT_NAMESPACE, 0));
+            client.getNamespace(ClientCommand.DEFAULT_NAMESPACE).getInfo();
+        }
+    }
+
+    private static void runUnlessExisting(Runnable creation) {
+        try {
+            creation.run();
+        } catch (ViewstampException e) {
+            if (e.getCode() != FailureCode.ALREADY_EXISTS) {
+                throw e;
+            }
+        }
+    }
+
+    private void printInstructions(List<String> endpoints) {
+        Terminal terminal = getTerminal();
+        terminal.printLine("Viewstamp is ready on " + String.join(",", endpoints) + ", with its data in "
+                + dataDirectory + ". Ctrl-C stops it.");
+        terminal.printLine("In another terminal:");
+        if (basePort != Address.DEFAULT.port()) {
+            terminal.printLine("  export VIEWSTAMP_ENDPOINTS=" + String.join(",", endpoints));
+        }
+        terminal.printLine("  viewstamp put greeting hello");
+        terminal.printLine("  viewstamp get greeting");
+        terminal.flush();
+    }
+
+    private static String getNodeName(int index) {
+        return "n" + (index + 1);
+    }
+}

@@ -1,0 +1,60 @@
+package io.viewstamp.cli.node;
+
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.process.Signal;
+import io.viewstamp.server.Server;
+import io.viewstamp.server.ServerOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs nodes in this JVM until SIGTERM or SIGINT arrives, or one of them fails. */
+final class NodeRunner implements AutoCloseable {
+    private final List<Server> servers = new ArrayList<>();
+    private final CompletableFuture<Signal> stopRequest = new CompletableFuture<>();
+
+    NodeRunner() {
+        for (Signal signal : List.of(Signal.TERM, Signal.INT)) {
+            signal.setHandler(() -> {
+                // A second signal skips the handover of primaries. A crash loses nothing.
+                if (!stopRequest.complete(signal)) {
+                    Runtime.getRuntime().halt(signal.getExitCode());
+                }
+            });
+        }
+    }
+
+    void startNode(ServerOptions.Builder builder) {
+        try {
+            servers.add(Server.start(builder.setExitHandler(reason ->
+                            stopRequest.completeExceptionally(new CommandException(ExitCode.NEGATIVE, reason)))
+                    .build()));
+        } catch (IllegalArgumentException e) {
+            throw CommandException.ofUsage(String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            throw new CommandException(ExitCode.NEGATIVE, "cannot start the node: " + CommandException.describe(e));
+        }
+    }
+
+    /** Returns true once the task has finished, or false if a stop was requested first. */
+    boolean runUnlessStopped(Runnable task) {
+        CompletableFuture.anyOf(stopRequest, CompletableFuture.runAsync(task)).join();
+        return !stopRequest.isDone();
+    }
+
+    /** Returns after a signal, and throws if a node has failed. */
+    void waitForStop() {
+        stopRequest.join();
+    }
+
+    @Override
+    public void close() {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            servers.forEach(server -> executor.execute(server::close));
+        }
+    }
+}

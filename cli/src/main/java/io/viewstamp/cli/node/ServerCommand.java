@@ -1,0 +1,162 @@
+package io.viewstamp.cli.node;
+
+import io.viewstamp.cli.command.Address;
+import io.viewstamp.cli.command.BaseCommand;
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.command.OptionSources;
+import io.viewstamp.server.ServerOptions;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "server",
+        header = "Run one node.",
+        customSynopsis = "viewstamp server --name NAME --listen HOST:PORT --seeds LIST --data-directory DIR [OPTIONS]",
+        description = {
+            "Each option can also come from the environment (--data-directory is VIEWSTAMP_DATA_DIRECTORY) or from"
+                    + " the --config file, in that order of precedence.",
+            "SIGTERM hands this node's primaries to other members, then exits."
+        })
+public final class ServerCommand extends BaseCommand {
+    @Option(names = "--name", paramLabel = "NAME", description = "The node's permanent, unique identity.")
+    @Nullable
+    String name;
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "The address for peers and clients.")
+    @Nullable
+    Address listenAddress;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "The address that others connect to. Default: --listen.")
+    @Nullable
+    Address advertisedAddress;
+
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Some nodes of the cluster. May include this one.")
+    @Nullable
+    List<Address> seeds;
+
+    @Option(names = "--data-directory", paramLabel = "DIR", description = "Holds the log and the checkpoints.")
+    @Nullable
+    Path dataDirectory;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "The failure domain. Replicas spread over zones.")
+    String zone = "";
+
+    @Option(
+            names = "--replacement-timeout",
+            paramLabel = "DURATION",
+            description = "How long a node is dead before its replicas are replaced. Default: 30s.")
+    @Nullable
+    Duration replacementTimeout;
+
+    @Option(
+            names = "--runtime-directory",
+            paramLabel = "DIR",
+            description = "A directory on tmpfs that lets a restarted process resume without recovery. Default:"
+                    + " chosen automatically.")
+    @Nullable
+    Path runtimeDirectory;
+
+    @Option(
+            names = "--trust-disk",
+            description = "Treat an intact disk as current after a reboot. A disk restored from an old copy can then"
+                    + " lose acknowledged writes.")
+    boolean trustDisk;
+
+    @Option(
+            names = "--event-loops",
+            paramLabel = "N",
+            description = "Threads that run replicas. Default: three quarters of the cores, at most 8.")
+    int eventLoopCount = ServerOptions.getDefaultEventLoopCount();
+
+    @Option(names = "--insecure", description = "Allow unencrypted, unauthenticated access on a non-loopback address.")
+    boolean insecure;
+
+    @Option(names = "--config", paramLabel = "FILE", description = "A TOML file with lines such as: zone = \"a\"")
+    @Nullable
+    Path configFile;
+
+    @Override
+    protected void loadOptions(OptionSources sources) {
+        sources.applyEnvironment(getTerminal().environment(), sources.listOptionNames());
+        if (configFile != null) {
+            ConfigFile.applyFile(configFile, sources);
+        }
+    }
+
+    @Override
+    protected LogLevel getDefaultLogLevel() {
+        return LogLevel.INFO;
+    }
+
+    @Override
+    protected int run() {
+        ServerOptions.Builder builder = createBuilder();
+        try (NodeRunner runner = new NodeRunner()) {
+            runner.startNode(builder);
+            runner.waitForStop();
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private ServerOptions.Builder createBuilder() {
+        String nodeName = requireOption("--name", name);
+        Address listen = requireOption("--listen", listenAddress);
+        ServerOptions.Builder builder = ServerOptions.createBuilder(
+                        nodeName, listen.toString(), requireOption("--data-directory", dataDirectory))
+                .setSeeds(Address.formatAll(requireOption("--seeds", seeds)))
+                .setAdvertisedAddress(
+                        Objects.requireNonNullElse(advertisedAddress, listen).toString())
+                .setZone(zone)
+                .setRuntimeDirectory(runtimeDirectory)
+                .setTrustDisk(trustDisk)
+                .setEventLoopCount(eventLoopCount);
+        if (replacementTimeout != null) {
+            builder.setReplacementTimeout(replacementTimeout);
+        }
+        if (eventLoopCount < 1 || eventLoopCount > ServerOptions.MAX_EVENT_LOOP_COUNT) {
+            throw CommandException.ofUsage(
+                    "--event-loops " + eventLoopCount + " is not between 1 and " + ServerOptions.MAX_EVENT_LOOP_COUNT);
+        }
+        checkListenAddress(listen);
+        return builder;
+    }
+
+    private void checkListenAddress(Address listen) {
+        List<InetAddress> resolved;
+        try {
+            resolved = List.of(InetAddress.getAllByName(listen.host()));
+        } catch (UnknownHostException e) {
+            throw CommandException.ofUsage("--listen " + listen + " does not resolve to an IP address");
+        }
+        if (!insecure && !resolved.stream().allMatch(InetAddress::isLoopbackAddress)) {
+            throw CommandException.ofUsage("--listen " + listen + " is not a loopback address, and without TLS anyone"
+                    + " who reaches it has full access; pass --insecure to accept that");
+        }
+        if (advertisedAddress == null && resolved.stream().anyMatch(InetAddress::isAnyLocalAddress)) {
+            throw CommandException.ofUsage("--listen " + listen + " is a wildcard address, so --advertise is required");
+        }
+    }
+
+    private static <T> T requireOption(String optionName, @Nullable T value) {
+        if (value == null || value.toString().isEmpty()) {
+            throw CommandException.ofUsage(optionName + " is required, as an option, as "
+                    + OptionSources.getVariableName(optionName) + " or in the --config file");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,127 @@
+package io.viewstamp.cli.process;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A command whose process tree cannot outlive a deadline. A separate watchdog process enforces the deadline while
+ * this JVM is paused, and kills the tree at once if this JVM dies.
+ *
+ * <p>The JVM adopts orphans and counts all its descendants as part of the tree, so it must start nothing else. Only
+ * {@link #signalGroup} may be called from a second thread.
+ */
+public final class GuardedProcess {
+    /** The command waits, in its own session and process group, until the watchdog is in place. */
+    private static final String START_SCRIPT = "kill -STOP $$; exec -- \"$@\"";
+
+    private static final long REAP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long POLL_INTERVAL_MILLIS = 5;
+
+    private final Process process;
+    private final Watchdog watchdog;
+    private long deadlineNanos;
+    private long lastReapNanos = System.nanoTime();
+
+    private GuardedProcess(Process process, long deadlineNanos) throws IOException {
+        this.process = process;
+        this.watchdog = new Watchdog(process.pid());
+        this.deadlineNanos = deadlineNanos;
+        watchdog.setDeadline(deadlineNanos);
+    }
+
+    /** Starts the command with this JVM's standard streams. deadlineNanos is a {@link System#nanoTime} value. */
+    public static GuardedProcess start(List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
+            throws InterruptedException {
+        if (!Libc.becomeSubreaper()) {
+            throw new IllegalStateException("prctl(PR_SET_CHILD_SUBREAPER) failed");
+        }
+        ProcessBuilder builder = new ProcessBuilder("setsid", "bash", "-c", START_SCRIPT, "viewstamp").inheritIO();
+        builder.command().addAll(command);
+        builder.environment().putAll(addedEnvironment);
+        Process process = null;
+        try {
+            process = builder.start();
+            while (process.isAlive() && !isStopped(process)) {
+                Thread.sleep(1);
+            }
+            GuardedProcess guarded = new GuardedProcess(process, deadlineNanos);
+            guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.CONT);
+            return guarded;
+        } catch (IOException e) {
+            if (process != null) {
+                process.destroyForcibly();
+            }
+            throw new UncheckedIOException("cannot start " + command.getFirst(), e);
+        }
+    }
+
+    /** Moves the deadline, unless it has already passed. */
+    public void setDeadline(long newDeadlineNanos) {
+        if (newDeadlineNanos != deadlineNanos && !hasDeadlinePassed()) {
+            deadlineNanos = newDeadlineNanos;
+            watchdog.setDeadline(newDeadlineNanos);
+        }
+    }
+
+    public boolean hasDeadlinePassed() {
+        return System.nanoTime() - deadlineNanos >= 0;
+    }
+
+    /** Returns the exit code; empty after the timeout, and once the deadline has passed. */
+    public OptionalInt waitForExit(long timeoutMillis) throws InterruptedException {
+        if (System.nanoTime() - lastReapNanos > REAP_INTERVAL_NANOS) {
+            lastReapNanos = System.nanoTime();
+            reapOrphans();
+        }
+        return process.waitFor(timeoutMillis, TimeUnit.MILLISECONDS) && !hasDeadlinePassed()
+                ? OptionalInt.of(process.exitValue())
+                : OptionalInt.empty();
+    }
+
+    public void signalGroup(Signal signal) {
+        if (process.isAlive()) {
+            signal.sendToGroup(process.pid());
+        }
+    }
+
+    /** Sends SIGTERM to the whole tree, SIGKILL from killDeadlineNanos on, and returns when no process is left. */
+    public void terminateTree(long killDeadlineNanos) throws InterruptedException {
+        List<ProcessHandle> tree = listTree();
+        tree.forEach(ProcessHandle::destroy);
+        while (!tree.isEmpty()) {
+            if (hasDeadlinePassed() || System.nanoTime() - killDeadlineNanos >= 0) {
+                signalGroup(Signal.KILL);
+                tree.forEach(ProcessHandle::destroyForcibly);
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+            reapOrphans();
+            tree = listTree();
+        }
+        watchdog.stop();
+    }
+
+    private List<ProcessHandle> listTree() {
+        return ProcessHandle.current()
+                .descendants()
+                .filter(descendant -> descendant.pid() != watchdog.getPid())
+                .toList();
+    }
+
+    /** The JDK reaps only the processes that it has started. */
+    private void reapOrphans() {
+        ProcessHandle.current()
+                .children()
+                .filter(child -> child.pid() != process.pid() && child.pid() != watchdog.getPid())
+                .forEach(orphan -> Libc.reapChild(orphan.pid()));
+    }
+
+    private static boolean isStopped(Process process) throws IOException {
+        return Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("State:\tT");
+    }
+}
