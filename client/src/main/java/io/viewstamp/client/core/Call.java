@@ -68,6 +68,10 @@ public final class Call implements Runnable, RequestTable.Receiver {
                 channel, request.hasRenewSessions() ? Kind.RENEWAL : Kind.READ, () -> request, null, completion);
     }
 
+    static Call createRead(NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
+        return new Call(channel, Kind.READ, requestFactory, null, completion);
+    }
+
     public static Call createWrite(NamespaceChannel channel, Command command, Completion completion) {
         return new Call(channel, Kind.WRITE, null, command, completion);
     }

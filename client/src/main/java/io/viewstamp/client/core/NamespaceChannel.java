@@ -196,11 +196,13 @@ public final class NamespaceChannel {
     }
 
     void close(boolean unregister) {
-        Request.Builder unregistration = unregister ? writes.createUnregistration() : null;
+
         NodeConnection primary = locator.getPrimary();
-        if (unregistration != null && primary != null && primary.isReady()) {
+        if (unregister && writes.isRegisteredAndIdle() && primary != null && primary.isReady()) {
             primary.sendRequest(
-                    unregistration.setGroupId(getGroupId()), (response, nowNanos) -> {}, core.getNowNanos());
+                    writes.createUnregistration().setGroupId(getGroupId()),
+                    (response, nowNanos) -> {},
+                    core.getNowNanos());
         }
         failAllCalls(Failures.CLIENT_CLOSED);
     }
@@ -260,17 +262,19 @@ public final class NamespaceChannel {
         Completion completion = Completion.of(
                 response -> {
                     registering = false;
-                    writes.setClientId(response.getWrite().getClientId());
+                    writes.completeRegistrationStep(response.getWrite().getClientId());
                 },
                 failure -> {
                     registering = false;
-                    if (failure.getCode() != FailureCode.UNAVAILABLE) {
+                    if (failure.getCode() == FailureCode.CLIENT_EVICTED) {
+                        writes.completeRegistrationStep(0);
+                    } else if (failure.getCode() != FailureCode.UNAVAILABLE) {
                         List<Call> calls = new ArrayList<>();
                         writes.getQueue().collectCalls(calls);
                         failCalls(calls, failure);
                     }
                 });
-        enqueueCall(Call.createRead(this, WritePipeline.createRegistration(), completion)
+        enqueueCall(Call.createRead(this, writes::createRegistrationStep, completion)
                 .withDeadline(nowNanos + 10 * Durations.SECOND_NANOS));
     }
 
@@ -299,9 +303,11 @@ public final class NamespaceChannel {
                 locator.retireGroup();
             }
             case CLIENT_EVICTED -> {
-                scheduleRetry(call, queue);
-                queue.recordOverload(core, failure, nowNanos);
-                failCalls(writes.discardClientId(this::endAttempt), failure);
+                // The pause keeps a full client table from causing a loop of registrations.
+                writes.getQueue().recordOverload(core, failure, nowNanos);
+                failCalls(
+                        call.kind == Call.Kind.WRITE ? writes.recoverFromEviction(this::endAttempt) : List.of(call),
+                        failure);
             }
             default -> {
                 call.outcomeUnknown &= !WritePipeline.isExecutedResult(failure.getCode());

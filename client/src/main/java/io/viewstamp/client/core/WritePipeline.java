@@ -27,6 +27,9 @@ final class WritePipeline {
     private long nextRequestNumber = 1;
     private boolean draining;
 
+    /** Unregisters an evicted client id; precedes the next registration. */
+    private Request.@Nullable Builder pendingUnregistration;
+
     /** True for the failures that the state machine stores as the result of a request number. */
     static boolean isExecutedResult(FailureCode code) {
         return switch (code) {
@@ -44,7 +47,11 @@ final class WritePipeline {
         };
     }
 
-    static Request.Builder createRegistration() {
+    /** Returns the next step toward a client id. Its answer goes to {@link #completeRegistrationStep}. */
+    Request.Builder createRegistrationStep() {
+        if (pendingUnregistration != null) {
+            return pendingUnregistration;
+        }
         return Request.newBuilder()
                 .setWrite(Write.newBuilder()
                         .setCommand(Command.newBuilder().setRegisterClient(Empty.getDefaultInstance())));
@@ -58,8 +65,21 @@ final class WritePipeline {
         return clientId == 0 && !queue.isEmpty();
     }
 
-    void setClientId(long clientId) {
-        this.clientId = clientId;
+    /** {@code newClientId} is 0 in the answer to an unregistration. */
+    void completeRegistrationStep(long newClientId) {
+        clientId = newClientId;
+        pendingUnregistration = null;
+    }
+
+    /**
+     * Handles CLIENT_EVICTED like {@link #discardClientId}. The group may have evicted only a result, so the id is
+     * unregistered first; otherwise a delayed attempt could execute after the writes of the next id.
+     */
+    List<Call> recoverFromEviction(Consumer<Call> endAttempt) {
+        Request.Builder unregistration = createUnregistration();
+        List<Call> uncertainWrites = discardClientId(endAttempt);
+        pendingUnregistration = unregistration;
+        return uncertainWrites;
     }
 
     void drainAndResend() {
@@ -87,18 +107,21 @@ final class WritePipeline {
         if (call.requestNumber == 0) {
             call.requestNumber = nextRequestNumber++;
         }
-        return createRequest(call.requestNumber, Objects.requireNonNull(call.command));
+        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command));
     }
 
-    /** Returns the request that frees the client-table entry, or null if there is none or writes still need it. */
-    Request.@Nullable Builder createUnregistration() {
-        return clientId == 0 || !queue.isEmpty()
-                ? null
-                : createRequest(
-                        nextRequestNumber,
-                        Command.newBuilder()
-                                .setUnregisterClient(Empty.getDefaultInstance())
-                                .build());
+    boolean isRegisteredAndIdle() {
+        return clientId != 0 && queue.isEmpty();
+    }
+
+    /** Returns the request that abandons every number used so far and frees the client-table entry. */
+    Request.Builder createUnregistration() {
+        return createRequest(
+                nextRequestNumber,
+                nextRequestNumber,
+                Command.newBuilder()
+                        .setUnregisterClient(Empty.getDefaultInstance())
+                        .build());
     }
 
     /**
@@ -120,17 +143,18 @@ final class WritePipeline {
             }
         }
         clientId = 0;
+        pendingUnregistration = null;
         nextRequestNumber = 1;
         draining = true;
         return uncertainWrites;
     }
 
-    private Request.Builder createRequest(long requestNumber, Command command) {
+    private Request.Builder createRequest(long requestNumber, long lowestPendingNumber, Command command) {
         return Request.newBuilder()
                 .setWrite(Write.newBuilder()
                         .setClientId(clientId)
                         .setRequestNumber(requestNumber)
-                        .setLowestPendingNumber(getLowestPendingNumber())
+                        .setLowestPendingNumber(lowestPendingNumber)
                         .setCommand(command));
     }
 

@@ -34,7 +34,9 @@ import org.slf4j.LoggerFactory;
 /** One TCP connection. All frames that one batch of loop tasks sends share one buffer and one system call. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close surfaces as a closed channel.
 final class NettyConnection implements Transport.Connection {
-    private static final int MAX_FRAME_BYTES = 64 * 1024 * 1024;
+    /** One watch response holds a whole revision, which can delete an entire namespace. */
+    private static final int MAX_FRAME_BYTES = 512 * 1024 * 1024;
+
     private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
     private static final Executor RESOLVER_EXECUTOR =
             Executors.newCachedThreadPool(new DefaultThreadFactory("viewstamp-client-dns", true));
