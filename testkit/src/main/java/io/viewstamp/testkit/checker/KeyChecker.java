@@ -156,6 +156,9 @@ final class KeyChecker {
             return true;
         }
         ViolationLog violations = namespace.getViolations();
+        if (violations.countWithoutDetails()) {
+            return false;
+        }
         for (Operation rejected : rejectedWrites) {
             if (Objects.equals(Write.getWrittenValue(rejected), value)) {
                 violations.report(

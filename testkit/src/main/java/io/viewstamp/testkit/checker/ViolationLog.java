@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts the violations of one namespace and keeps the first of each kind. */
 final class ViolationLog {
     private static final int MAX_KEPT_PER_KIND = 5;
+    private static final int MAX_CLASSIFIED_VIOLATIONS = 1000;
 
     private final String namespace;
     private final List<Violation> violations = new ArrayList<>();
@@ -25,6 +26,18 @@ final class ViolationLog {
     /** Returns whether the next violation of {@code kind} is kept, and so is worth a search for its operations. */
     boolean hasCapacity(ViolationKind kind) {
         return keptCounts.getOrDefault(kind, 0) < MAX_KEPT_PER_KIND;
+    }
+
+    /**
+     * Counts a violation and returns true if there are already so many that the caller should not classify it. That
+     * takes linear time, which would make the check of a thoroughly wrong history quadratic.
+     */
+    boolean countWithoutDetails() {
+        if (violationCount < MAX_CLASSIFIED_VIOLATIONS) {
+            return false;
+        }
+        violationCount++;
+        return true;
     }
 
     void report(ViolationKind kind, String message, @Nullable Operation... operations) {
