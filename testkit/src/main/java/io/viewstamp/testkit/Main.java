@@ -1,5 +1,7 @@
 package io.viewstamp.testkit;
 
+import io.viewstamp.cli.command.Durations;
+import io.viewstamp.cli.command.Parsers;
 import io.viewstamp.testkit.bench.BenchCommand;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -35,21 +37,14 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return Parsers.configure(new CommandLine(new Main()))
                 .registerConverter(Duration.class, Main::parseDuration)
                 .setExitCodeExceptionMapper(error ->
                         error instanceof CommandLine.ParameterException ? EXIT_INVALID_INPUT : EXIT_INCOMPLETE);
     }
 
+    /** A number without a unit is seconds. */
     private static Duration parseDuration(String text) {
-        java.util.regex.Matcher m =
-                java.util.regex.Pattern.compile("(\\d{1,9})(ms|s|m)?").matcher(text);
-        if (!m.matches()) {
-            throw new CommandLine.TypeConversionException("'" + text + "' is not a duration such as 500ms, 30s or 10m");
-        }
-        long count = Long.parseLong(m.group(1));
-        return "ms".equals(m.group(2))
-                ? Duration.ofMillis(count)
-                : "m".equals(m.group(2)) ? Duration.ofMinutes(count) : Duration.ofSeconds(count);
+        return Durations.parse(text.matches("[0-9.]+") ? text + "s" : text);
     }
 }
