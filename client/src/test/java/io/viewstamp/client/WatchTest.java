@@ -62,6 +62,17 @@ class WatchTest extends ScriptedTest {
     }
 
     @Test
+    void rejectedWatchDoesNotDelayReads() {
+        CompletableFuture<Watch> opened = namespace.watchAsync(KeyRange.all(), 0, event -> {});
+        a.take(WATCH)
+                .reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED).setRetryDelayMillis(1000));
+        CompletableFuture<Optional<Entry>> read = namespace.getAsync("key");
+        a.take(Request.BodyCase.RANGE).respond(createRange(1, false));
+        assertThat(read).isCompleted();
+        assertThat(opened).isNotDone();
+    }
+
+    @Test
     void idleWatchOnAHealthyNodeStays() {
         openWatch();
         loop.advanceMillis(60_000);

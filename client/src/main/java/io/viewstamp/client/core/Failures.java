@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class Failures {
     public static final Failure CLIENT_CLOSED = create(FailureCode.UNAVAILABLE, "the client is closed");
 
+    /** Leaves room for ids and numbers, whose size varies between attempts; all attempts must fit or none. */
+    private static final int MAX_BODY_BYTES = Limits.MAX_REQUEST_BYTES - 128;
+
     private Failures() {}
 
     public static Failure create(FailureCode code, String message) {
@@ -24,11 +27,10 @@ public final class Failures {
     /** Returns the failure for a message that a node would refuse to read, or null. */
     public static @Nullable Failure checkRequestSize(MessageLite message) {
         int sizeBytes = message.getSerializedSize();
-        return sizeBytes <= Limits.MAX_REQUEST_BYTES
+        return sizeBytes <= MAX_BODY_BYTES
                 ? null
                 : create(
                         FailureCode.LIMIT_EXCEEDED,
-                        "request of " + sizeBytes + " bytes exceeds the limit of " + Limits.MAX_REQUEST_BYTES
-                                + " bytes");
+                        "request of " + sizeBytes + " bytes exceeds the limit of " + MAX_BODY_BYTES + " bytes");
     }
 }

@@ -29,8 +29,11 @@ public final class NamespaceChannel {
     private final PrimaryLocator locator;
     private final CallQueue renewals = new CallQueue();
 
-    /** Also holds the registration, and streams until their first message. */
+    /** Also holds the registration. */
     private final CallQueue reads = new CallQueue();
+
+    /** Streams until their first message; separate, so that a node's limit on streams does not pause reads. */
+    private final CallQueue openingStreams = new CallQueue();
 
     private final WritePipeline writes = new WritePipeline();
     private final CallQueue establishedStreams = new CallQueue();
@@ -163,10 +166,10 @@ public final class NamespaceChannel {
             endAttempt(call);
             if (call.queue == establishedStreams) {
                 establishedStreams.remove(call);
-                reads.add(call);
+                openingStreams.add(call);
             }
         }
-        for (CallQueue queue : List.of(renewals, reads, writes.getQueue())) {
+        for (CallQueue queue : List.of(renewals, reads, openingStreams, writes.getQueue())) {
             queue.rewind();
             queue.resetFlowControl();
         }
@@ -236,6 +239,9 @@ public final class NamespaceChannel {
         if (call == null) {
             call = writes.peekSendable(core, nowNanos);
         }
+        if (call == null) {
+            call = openingStreams.peekSendable(core, nowNanos);
+        }
         return call != null ? call : reads.peekSendable(core, nowNanos);
     }
 
@@ -250,7 +256,8 @@ public final class NamespaceChannel {
         switch (call.kind) {
             case RENEWAL -> renewals.add(call);
             case WRITE -> writes.getQueue().add(call);
-            case READ, STREAM -> reads.add(call);
+            case READ -> reads.add(call);
+            case STREAM -> openingStreams.add(call);
         }
         nextDeadlineNanos = Math.min(nextDeadlineNanos, call.deadlineNanos);
         core.wakeAt(nextDeadlineNanos);
@@ -390,11 +397,15 @@ public final class NamespaceChannel {
     }
 
     boolean hasPendingCalls() {
-        return !(reads.isEmpty() && writes.getQueue().isEmpty() && renewals.isEmpty());
+        return !(reads.isEmpty() && writes.getQueue().isEmpty() && renewals.isEmpty() && openingStreams.isEmpty());
     }
 
     private boolean hasAttemptsInFlight() {
-        return reads.getInFlightCount() + writes.getQueue().getInFlightCount() + renewals.getInFlightCount() > 0;
+        return reads.getInFlightCount()
+                        + writes.getQueue().getInFlightCount()
+                        + renewals.getInFlightCount()
+                        + openingStreams.getInFlightCount()
+                > 0;
     }
 
     private List<Call> listCalls() {
@@ -402,6 +413,7 @@ public final class NamespaceChannel {
         renewals.collectCalls(calls);
         writes.getQueue().collectCalls(calls);
         reads.collectCalls(calls);
+        openingStreams.collectCalls(calls);
         establishedStreams.collectCalls(calls);
         return calls;
     }

@@ -85,9 +85,11 @@ final class ClientContext {
 
     /** Shared by all clients and created on first use. */
     private static final class DefaultPools {
+        private static final int FUTURE_THREAD_COUNT = 8;
+
         /** Bounded, because completions are frequent. It adds a thread while one waits for another future. */
         static final Executor FUTURES = new ForkJoinPool(
-                Math.max(8, Runtime.getRuntime().availableProcessors()),
+                FUTURE_THREAD_COUNT,
                 pool -> {
                     ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
                     thread.setName("viewstamp-client-future");

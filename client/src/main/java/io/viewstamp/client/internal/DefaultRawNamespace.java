@@ -100,7 +100,7 @@ final class DefaultRawNamespace implements RawNamespace {
         return future;
     }
 
-    /** A node closes the connection on an oversized frame, which would disturb every other call. */
+    /** Submits {@code call} with the timeout, unless {@code body} is oversized. */
     void submitCall(Call call, MessageLite body, Completion completion) {
         Failure failure = Failures.checkRequestSize(body);
         if (failure == null) {
