@@ -1,0 +1,284 @@
+package io.viewstamp.management.detector;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.ManagerSettings;
+import io.viewstamp.management.transport.Messenger;
+import io.viewstamp.management.wire.Envelope;
+import io.viewstamp.management.wire.Heartbeat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Heartbeats by subscription. A node asks the nodes of its primaries for fast heartbeats, and its other peers for slow
+ * ones. Each heartbeat promises when the next one follows, and the receiver's deadline derives from that promise, so
+ * the two sides need not agree on who is primary.
+ */
+public final class FailureDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+    private static final long SYNC_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
+    private static final int SLOW_INTERVAL_TICKS = 10;
+    private static final int FAILED_INTERVAL_TICKS = 3;
+
+    /** The silence after which a slow watch fails and a subscription lapses; it covers setting up a connection. */
+    private static final int SLOW_TIMEOUT_TICKS = 30;
+
+    private static final class Peer {
+        final String name;
+        final DelayEstimate delay = new DelayEstimate();
+        boolean watched;
+        boolean watchedFast;
+        boolean failed;
+        long deadlineNanos;
+        boolean stalled;
+        long stallStartNanos;
+
+        /** The interval that the last heartbeat promised, or 0. */
+        long promisedNanos;
+
+        long lastHeartbeatNanos;
+
+        /** The interval that the last heartbeat asked for, or 0. */
+        long requestedNanos;
+
+        long nextSendTick;
+
+        Peer(String name) {
+            this.name = name;
+        }
+    }
+
+    private final ManagerHost host;
+    private final Messenger messenger;
+    private final Consumer<String> onVerdictChanged;
+    private final long tickNanos;
+    private final long slowTimeoutNanos;
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final DelayEstimate ownDelay = new DelayEstimate();
+    private long tickCount;
+    private long nextTickNanos;
+
+    /** Calls {@code onVerdictChanged} when {@link #isFailed} or {@link #isWatched} changes for a node. */
+    public FailureDetector(
+            ManagerSettings settings, ManagerHost host, Messenger messenger, Consumer<String> onVerdictChanged) {
+        this.host = host;
+        this.messenger = messenger;
+        this.onVerdictChanged = onVerdictChanged;
+        tickNanos = MILLISECONDS.toNanos(settings.failureTimeout().toMillis() / TICKS_PER_FAILURE_TIMEOUT);
+        slowTimeoutNanos = SLOW_TIMEOUT_TICKS * tickNanos;
+    }
+
+    public void start() {
+        nextTickNanos = host.getNanoTime();
+        runTimer(nextTickNanos);
+    }
+
+    public boolean isWatched(String node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.watched;
+    }
+
+    public boolean isFailed(String node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.failed;
+    }
+
+    /** Returns true if {@code node} has reported a stalled disk or event loop for {@code durationNanos}. */
+    public boolean isStalledFor(String node, long durationNanos) {
+        Peer peer = peers.get(node);
+        return peer != null
+                && peer.failed
+                && peer.stalled
+                && peer.lastHeartbeatNanos - peer.stallStartNanos >= durationNanos;
+    }
+
+    /** Returns true if this node's own heartbeats make its peers consider it failed. */
+    public boolean isOwnNodeStalled() {
+        return isStall(host.getSyncStallNanos(), host.getLoopStallNanos());
+    }
+
+    /**
+     * Replaces the set of watched nodes.
+     *
+     * @param watches true for a node that needs a fast verdict
+     * @param initiallyFailed the verdict on a newly watched node until its first heartbeat
+     */
+    public void setWatches(Map<String, Boolean> watches, Predicate<String> initiallyFailed) {
+        long nowNanos = host.getNanoTime();
+        for (Peer peer : peers.values()) {
+            if (peer.watched && !watches.containsKey(peer.name)) {
+                peer.watched = false;
+                peer.watchedFast = false;
+                peer.failed = false;
+                onVerdictChanged.accept(peer.name);
+            }
+        }
+        watches.forEach((node, fast) -> {
+            Peer peer = peers.computeIfAbsent(node, Peer::new);
+            boolean accelerated = fast && !peer.watchedFast;
+            peer.watchedFast = fast;
+            if (!peer.watched) {
+                peer.watched = true;
+                peer.failed = initiallyFailed.test(node);
+                peer.deadlineNanos = nowNanos + slowTimeoutNanos;
+                sendHeartbeat(peer);
+                onVerdictChanged.accept(node);
+            } else if (accelerated) {
+                // The peer answers a faster request at once, so a primary that is already down is found quickly.
+                long deadlineNanos = nowNanos + computeTimeout(peer, tickNanos, nowNanos);
+                if (peer.promisedNanos > 0 && deadlineNanos - peer.deadlineNanos < 0) {
+                    peer.deadlineNanos = deadlineNanos;
+                }
+                sendHeartbeat(peer);
+            }
+        });
+    }
+
+    public void onHeartbeat(String sender, Heartbeat heartbeat) {
+        long nowNanos = host.getNanoTime();
+        Peer peer = peers.computeIfAbsent(sender, Peer::new);
+        if (peer.promisedNanos == tickNanos) {
+            peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
+        }
+        long previousRequestNanos = getRequestedNanos(peer, nowNanos);
+        peer.lastHeartbeatNanos = nowNanos;
+        peer.promisedNanos = toNanos(heartbeat.getIntervalMillis());
+        peer.requestedNanos = toNanos(heartbeat.getRequestedIntervalMillis());
+        peer.deadlineNanos = nowNanos + computeTimeout(peer, peer.promisedNanos, nowNanos);
+        boolean stalled = isStall(toNanos(heartbeat.getSyncStallMillis()), toNanos(heartbeat.getLoopStallMillis()));
+        if (stalled && !peer.stalled) {
+            peer.stallStartNanos = nowNanos;
+        }
+        peer.stalled = stalled;
+        setFailed(peer, stalled, "its disk or an event loop is stalled");
+        if (peer.requestedNanos > 0 && (previousRequestNanos == 0 || peer.requestedNanos < previousRequestNanos)) {
+            sendHeartbeat(peer);
+        }
+    }
+
+    /** The peer may have restarted and forgotten this node's subscription. */
+    public void onPeerConnected(String node) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
+            sendHeartbeat(peer);
+        }
+    }
+
+    public void onPeerRefused(String node) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
+            // The downtime of a process is no sample of its delays, and its next run subscribes again.
+            peer.promisedNanos = 0;
+            peer.requestedNanos = 0;
+            setFailed(peer, true, "it refused a connection");
+        }
+    }
+
+    private void runTimer(long dueNanos) {
+        long nowNanos = host.getNanoTime();
+        compensateOwnDelay(nowNanos - dueNanos, nowNanos);
+        if (nowNanos - nextTickNanos >= 0) {
+            tickCount++;
+            nextTickNanos = nowNanos + tickNanos;
+            peers.values().removeIf(peer -> !peer.watched && getRequestedNanos(peer, nowNanos) == 0);
+            for (Peer peer : peers.values()) {
+                if (tickCount >= peer.nextSendTick) {
+                    sendHeartbeat(peer);
+                }
+            }
+        }
+        long nextDueNanos = nextTickNanos;
+        for (Peer peer : List.copyOf(peers.values())) {
+            if (!peer.watched || peer.failed) {
+                continue;
+            }
+            if (nowNanos - peer.deadlineNanos >= 0) {
+                setFailed(peer, true, "its heartbeat timed out");
+            } else if (peer.deadlineNanos - nextDueNanos < 0) {
+                nextDueNanos = peer.deadlineNanos;
+            }
+        }
+        long scheduledNanos = nextDueNanos;
+        host.schedule(Math.max(0, scheduledNanos - host.getNanoTime()), () -> runTimer(scheduledNanos));
+    }
+
+    /** Heartbeats may wait unread while this node does not run, so that time never counts against a peer. */
+    private void compensateOwnDelay(long delayNanos, long nowNanos) {
+        ownDelay.addSample(delayNanos, nowNanos);
+        if (delayNanos < tickNanos / 10) {
+            return;
+        }
+        for (Peer peer : peers.values()) {
+            long fullTimeoutNanos = computeTimeout(peer, peer.promisedNanos, nowNanos);
+            long extendedNanos = peer.deadlineNanos + delayNanos - nowNanos;
+            boolean paused = delayNanos > 2 * tickNanos;
+            peer.deadlineNanos = nowNanos + (paused ? fullTimeoutNanos : Math.min(extendedNanos, fullTimeoutNanos));
+        }
+    }
+
+    /** The timeout is four intervals, until delays of the peer or of this node exceed half of it. */
+    private long computeTimeout(Peer peer, long intervalNanos, long nowNanos) {
+        if (intervalNanos == 0) {
+            return slowTimeoutNanos;
+        }
+        long peakNanos = Math.max(peer.delay.getPeakNanos(nowNanos), ownDelay.getPeakNanos(nowNanos));
+        long baseNanos = Math.min(TICKS_PER_FAILURE_TIMEOUT * intervalNanos, intervalNanos + slowTimeoutNanos / 2);
+        return Math.max(baseNanos, intervalNanos + peakNanos * 3 / 2);
+    }
+
+    private long getRequestedNanos(Peer peer, long nowNanos) {
+        return nowNanos - peer.lastHeartbeatNanos > slowTimeoutNanos ? 0 : peer.requestedNanos;
+    }
+
+    private void sendHeartbeat(Peer peer) {
+        long intervalTicks = SLOW_INTERVAL_TICKS;
+        long requestedNanos = getRequestedNanos(peer, host.getNanoTime());
+        if (requestedNanos > 0) {
+            intervalTicks = Math.clamp(requestedNanos / tickNanos, 1, SLOW_INTERVAL_TICKS);
+        }
+        // A failed peer is contacted more often than promised, so that its return is noticed soon.
+        peer.nextSendTick = tickCount + (peer.failed ? Math.min(intervalTicks, FAILED_INTERVAL_TICKS) : intervalTicks);
+        long ownRequestTicks = peer.watchedFast ? 1 : SLOW_INTERVAL_TICKS;
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setIntervalMillis(toMillis(intervalTicks * tickNanos))
+                .setRequestedIntervalMillis(peer.watched ? toMillis(ownRequestTicks * tickNanos) : 0)
+                .setSyncStallMillis(toMillis(host.getSyncStallNanos()))
+                .setLoopStallMillis(toMillis(host.getLoopStallNanos()));
+        messenger.send(peer.name, Envelope.newBuilder().setHeartbeat(heartbeat));
+    }
+
+    private void setFailed(Peer peer, boolean failed, String cause) {
+        if (!peer.watched || peer.failed == failed) {
+            return;
+        }
+        peer.failed = failed;
+        if (failed) {
+            LOG.info("Node {} is unreachable: {}", peer.name, cause);
+        } else {
+            LOG.info("Node {} is reachable", peer.name);
+        }
+        onVerdictChanged.accept(peer.name);
+    }
+
+    private static boolean isStall(long syncStallNanos, long loopStallNanos) {
+        return syncStallNanos >= SYNC_STALL_TIMEOUT_NANOS || loopStallNanos >= LOOP_STALL_TIMEOUT_NANOS;
+    }
+
+    private static long toNanos(int millis) {
+        return MILLISECONDS.toNanos(Integer.toUnsignedLong(millis));
+    }
+
+    private static int toMillis(long nanos) {
+        return Math.clamp(NANOSECONDS.toMillis(nanos), 0, Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,104 @@
+package io.viewstamp.management.gossip;
+
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.wire.BalancerEntry;
+import io.viewstamp.management.wire.Entry;
+import io.viewstamp.management.wire.NodeIntentEntry;
+import io.viewstamp.management.wire.TargetEntry;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/** What operators have asked for. The last writer wins; a lost intent delays a move but endangers no data. */
+public final class Intents {
+    private final ManagerHost host;
+    private final EntryStore store;
+    private final Map<String, NodeIntentEntry> nodeIntents = new HashMap<>();
+    private final Map<Long, TargetEntry> targets = new HashMap<>();
+    private BalancerEntry balancer = BalancerEntry.getDefaultInstance();
+
+    public Intents(ManagerHost host, EntryStore store) {
+        this.host = host;
+        this.store = store;
+    }
+
+    public void applyEntry(NodeIntentEntry entry) {
+        nodeIntents.put(entry.getNode(), entry);
+    }
+
+    public void applyEntry(TargetEntry entry) {
+        targets.put(entry.getGroupId(), entry);
+    }
+
+    public void applyEntry(BalancerEntry entry) {
+        balancer = entry;
+    }
+
+    public boolean isBalancerPaused() {
+        return balancer.getPaused();
+    }
+
+    public void setBalancerPaused(boolean paused) {
+        store.publishEntry(Entry.newBuilder()
+                .setBalancer(BalancerEntry.newBuilder()
+                        .setVersion(createVersion(balancer.getVersion()))
+                        .setPaused(paused)));
+    }
+
+    public NodeIntent getNodeIntent(String node) {
+        NodeIntentEntry entry = getNodeEntry(node);
+        if (entry.getRemoved()) {
+            return NodeIntent.REMOVED;
+        }
+        return entry.getDraining() ? NodeIntent.DRAINING : NodeIntent.ACTIVE;
+    }
+
+    public void setNodeIntent(String node, NodeIntent intent) {
+        store.publishEntry(Entry.newBuilder()
+                .setNodeIntent(NodeIntentEntry.newBuilder()
+                        .setNode(node)
+                        .setVersion(createVersion(getNodeEntry(node).getVersion()))
+                        .setDraining(intent == NodeIntent.DRAINING)
+                        .setRemoved(intent == NodeIntent.REMOVED)));
+    }
+
+    public List<String> getTargetMembers(long groupId) {
+        return getTargetEntry(groupId).getMembersList();
+    }
+
+    public void setTargetMembers(long groupId, List<String> members) {
+        int size = members.size();
+        if ((size != 0 && size != 3 && size != 5) || new HashSet<>(members).size() != size) {
+            throw new IllegalArgumentException("members=" + members + " must be 3 or 5 distinct nodes");
+        }
+        publishTarget(groupId, createVersion(getTargetEntry(groupId).getVersion()), members);
+    }
+
+    /** Ends the known target with the next version, so that a later target that is still spreading prevails. */
+    public void clearTarget(long groupId) {
+        publishTarget(groupId, getTargetEntry(groupId).getVersion() + 1, List.of());
+    }
+
+    private void publishTarget(long groupId, long version, List<String> members) {
+        store.publishEntry(Entry.newBuilder()
+                .setTarget(TargetEntry.newBuilder()
+                        .setGroupId(groupId)
+                        .setVersion(version)
+                        .addAllMembers(members)));
+    }
+
+    private NodeIntentEntry getNodeEntry(String node) {
+        return nodeIntents.getOrDefault(node, NodeIntentEntry.getDefaultInstance());
+    }
+
+    private TargetEntry getTargetEntry(long groupId) {
+        return targets.getOrDefault(groupId, TargetEntry.getDefaultInstance());
+    }
+
+    /** Leaves one version free for {@link #clearTarget}. */
+    private long createVersion(long previousVersion) {
+        return Math.max(host.getWallClockMicros(), previousVersion + 2);
+    }
+}

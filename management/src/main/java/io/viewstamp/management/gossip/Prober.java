@@ -1,0 +1,216 @@
+package io.viewstamp.management.gossip;
+
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.Member.State;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.transport.Messenger;
+import io.viewstamp.management.wire.Ack;
+import io.viewstamp.management.wire.Entry;
+import io.viewstamp.management.wire.Envelope;
+import io.viewstamp.management.wire.IndirectAck;
+import io.viewstamp.management.wire.IndirectPing;
+import io.viewstamp.management.wire.MemberEntry;
+import io.viewstamp.management.wire.Ping;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * SWIM's direct and indirect probes of the overlay neighbors, and the pings of dead nodes and seeds that end a split.
+ * Every answer carries the peer's root hash, which starts anti-entropy.
+ */
+public final class Prober {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int TICKS_PER_ROUND = 4;
+    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+    private static final int RELAY_COUNT = 3;
+
+    /** Pings per tick that one dead node or missing seed receives from the whole cluster. */
+    private static final double REDISCOVERY_PINGS_PER_TICK = 0.5;
+
+    private static final class Probe {
+        long phaseStartNanos;
+        boolean indirect;
+        boolean relayAnswered;
+    }
+
+    private final ManagerHost host;
+    private final Messenger messenger;
+    private final EntryStore store;
+    private final Membership membership;
+    private final Intents intents;
+    private final List<String> seeds;
+    private final Map<String, Probe> probes = new LinkedHashMap<>();
+    private long lastTickNanos;
+    private long tickCount;
+
+    public Prober(
+            ManagerHost host,
+            Messenger messenger,
+            EntryStore store,
+            Membership membership,
+            Intents intents,
+            List<String> seeds) {
+        this.host = host;
+        this.messenger = messenger;
+        this.store = store;
+        this.membership = membership;
+        this.intents = intents;
+        this.seeds = seeds;
+    }
+
+    public void start() {
+        lastTickNanos = host.getNanoTime();
+        runTick();
+    }
+
+    /** Starts a probe of {@code node}, unless one is in progress or the node is suspected already. */
+    public void probeNode(String node) {
+        if (!probes.containsKey(node) && membership.getState(node) == State.ALIVE) {
+            Probe probe = new Probe();
+            probe.phaseStartNanos = membership.getActiveNanos();
+            probes.put(node, probe);
+            sendPing(node);
+        }
+    }
+
+    public void sendPing(String node) {
+        messenger.send(node, createPing(""));
+    }
+
+    public void pingNeighbors() {
+        messenger.sendToAll(membership.getNeighbors(), createPing(""));
+    }
+
+    public void onPing(String sender, Ping ping) {
+        store.mergeEntry(Entry.newBuilder().setMember(ping.getSender()).build(), sender);
+        Ack.Builder ack = Ack.newBuilder().setRootHash(store.getRootHash()).setRequester(ping.getRequester());
+        messenger.send(sender, Envelope.newBuilder().setAck(ack));
+    }
+
+    public void onAck(String sender, Ack ack) {
+        if (probes.remove(sender) != null) {
+            membership.adjustHealthPenalty(-1);
+        }
+        if (!ack.getRequester().isEmpty()) {
+            sendIndirectAck(ack.getRequester(), sender, true);
+        }
+    }
+
+    public void onIndirectPing(String sender, IndirectPing request) {
+        sendIndirectAck(sender, request.getTarget(), false);
+        messenger.send(request.getTarget(), createPing(sender));
+    }
+
+    public void onIndirectAck(IndirectAck ack) {
+        Probe probe = probes.get(ack.getTarget());
+        if (probe != null && ack.getTargetAnswered()) {
+            probes.remove(ack.getTarget());
+        } else if (probe != null) {
+            probe.relayAnswered = true;
+        }
+    }
+
+    private void runTick() {
+        long nowNanos = host.getNanoTime();
+        long elapsedNanos = nowNanos - lastTickNanos;
+        lastTickNanos = nowNanos;
+        if (elapsedNanos > 2 * TICK_NANOS) {
+            membership.adjustHealthPenalty(1);
+        }
+        membership.advanceTime(Math.min(elapsedNanos, 2 * TICK_NANOS));
+        expireProbes();
+        boolean roundStarts = tickCount++ % TICKS_PER_ROUND == 0;
+        if (roundStarts) {
+            for (String neighbor : membership.getNeighbors()) {
+                if (probes.containsKey(neighbor) || membership.getState(neighbor) != State.ALIVE) {
+                    sendPing(neighbor);
+                } else {
+                    probeNode(neighbor);
+                }
+            }
+        }
+        pingDeadNode();
+        pingSeeds(roundStarts);
+        host.schedule(TICK_NANOS, this::runTick);
+    }
+
+    private void expireProbes() {
+        long nowNanos = membership.getActiveNanos();
+        for (Map.Entry<String, Probe> item : List.copyOf(probes.entrySet())) {
+            String node = item.getKey();
+            Probe probe = item.getValue();
+            if (nowNanos - probe.phaseStartNanos < membership.scaleTimeout(PROBE_TIMEOUT_NANOS)) {
+                continue;
+            }
+            if (probe.indirect) {
+                probes.remove(node);
+                membership.adjustHealthPenalty(probe.relayAnswered ? 0 : 1);
+                membership.suspectNode(node);
+            } else {
+                probe.indirect = true;
+                probe.phaseStartNanos = nowNanos;
+                List<String> relays = selectRelays(node);
+                // Without any relay, the absence of their answers says nothing about this node's health.
+                probe.relayAnswered = relays.isEmpty();
+                IndirectPing.Builder request = IndirectPing.newBuilder().setTarget(node);
+                messenger.sendToAll(relays, Envelope.newBuilder().setIndirectPing(request));
+            }
+        }
+    }
+
+    private List<String> selectRelays(String target) {
+        List<String> relays = new ArrayList<>(membership.getNeighbors());
+        relays.removeIf(node -> node.equals(target) || membership.getState(node) != State.ALIVE);
+        Collections.shuffle(relays, host.getRandom());
+        // Stable, so that neighbors without an unanswered probe come first.
+        relays.sort((first, second) -> Boolean.compare(probes.containsKey(first), probes.containsKey(second)));
+        return relays.subList(0, Math.min(RELAY_COUNT, relays.size()));
+    }
+
+    private void pingDeadNode() {
+        List<String> failedNodes = membership.getFailedNodes().stream()
+                .filter(node -> intents.getNodeIntent(node) != NodeIntent.REMOVED)
+                .toList();
+        if (!failedNodes.isEmpty() && drawRediscoveryPing(failedNodes.size())) {
+            sendPing(failedNodes.get(host.getRandom().nextInt(failedNodes.size())));
+        }
+    }
+
+    /** Seeds that are no member's address are retried forever, since they may belong to a separate set of nodes. */
+    private void pingSeeds(boolean roundStarts) {
+        boolean isolated = countAliveNodes() == 1;
+        for (String seed : seeds) {
+            boolean due = isolated ? roundStarts || tickCount <= 2 * TICKS_PER_ROUND : drawRediscoveryPing(1);
+            if (due && membership.getEntries().stream().noneMatch(entry -> isAliveAt(entry, seed))) {
+                messenger.sendToAddress(seed, createPing(""));
+            }
+        }
+    }
+
+    private static boolean isAliveAt(MemberEntry entry, String address) {
+        return !entry.getSuspect() && entry.getAddress().equals(address);
+    }
+
+    private boolean drawRediscoveryPing(int targetCount) {
+        double share = Math.min(1, (double) targetCount / countAliveNodes());
+        return host.getRandom().nextDouble() < REDISCOVERY_PINGS_PER_TICK * share;
+    }
+
+    private int countAliveNodes() {
+        return membership.getEntries().size() - membership.getFailedNodes().size();
+    }
+
+    private void sendIndirectAck(String requester, String target, boolean targetAnswered) {
+        IndirectAck.Builder ack = IndirectAck.newBuilder().setTarget(target).setTargetAnswered(targetAnswered);
+        messenger.send(requester, Envelope.newBuilder().setIndirectAck(ack));
+    }
+
+    private Envelope.Builder createPing(String requester) {
+        return Envelope.newBuilder()
+                .setPing(Ping.newBuilder().setSender(membership.getOwnEntry()).setRequester(requester));
+    }
+}

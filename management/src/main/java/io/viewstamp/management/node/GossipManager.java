@@ -1,0 +1,425 @@
+package io.viewstamp.management.node;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.LocalReplica;
+import io.viewstamp.management.Manager;
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.ManagerSettings;
+import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.PrimaryHint;
+import io.viewstamp.management.ReplicaController;
+import io.viewstamp.management.detector.FailureDetector;
+import io.viewstamp.management.gossip.Disseminator;
+import io.viewstamp.management.gossip.EntryRules;
+import io.viewstamp.management.gossip.EntryStore;
+import io.viewstamp.management.gossip.GroupDirectory;
+import io.viewstamp.management.gossip.Intents;
+import io.viewstamp.management.gossip.LoadTable.NodeLoad;
+import io.viewstamp.management.gossip.Membership;
+import io.viewstamp.management.gossip.Prober;
+import io.viewstamp.management.placement.ClusterView;
+import io.viewstamp.management.placement.MemberSelector;
+import io.viewstamp.management.placement.MoveCoordinator;
+import io.viewstamp.management.placement.PermitIssuer;
+import io.viewstamp.management.transport.Codec;
+import io.viewstamp.management.transport.Messenger;
+import io.viewstamp.management.transport.RecordWriter;
+import io.viewstamp.management.wire.Entry;
+import io.viewstamp.management.wire.Envelope;
+import io.viewstamp.management.wire.GroupEntry;
+import io.viewstamp.management.wire.MemberEntry;
+import io.viewstamp.management.wire.NodeIntentEntry;
+import io.viewstamp.management.wire.StoredRecord;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the parts of the management layer, and routes messages and changes between them. */
+public final class GossipManager implements Manager {
+    private final ManagerSettings settings;
+    private final ManagerHost host;
+    private final Messenger messenger;
+    private final RecordWriter records;
+    private final EntryStore store;
+    private final Membership membership;
+    private final GroupDirectory directory;
+    private final Intents intents;
+    private final Prober prober;
+    private final Disseminator disseminator;
+    private final FailureDetector detector;
+    private final MemberSelector selector;
+    private final PermitIssuer permitIssuer;
+    private final MoveCoordinator coordinator;
+    private final ReplicaSupervisor supervisor;
+    private final PlacementLoop placementLoop;
+    private final Set<String> unreachableNodes = new HashSet<>();
+    private final long startMicros;
+    private boolean startedEmpty;
+    private boolean watchUpdateScheduled;
+
+    /** Reads the host's clocks and random source, and calls nothing else before {@link #start}. */
+    public GossipManager(ManagerSettings settings, ManagerHost host, ReplicaController controller) {
+        this.settings = settings;
+        this.host = host;
+        startMicros = host.getWallClockMicros();
+        messenger = new Messenger(host);
+        records = new RecordWriter(host);
+        store = new EntryStore(records, this::onEntryChanged);
+        membership = new Membership(settings, host, store, this::onMemberChanged);
+        directory = new GroupDirectory(settings.name(), store);
+        intents = new Intents(host, store);
+        prober = new Prober(host, messenger, store, membership, intents, settings.seeds());
+        disseminator = new Disseminator(host, messenger, store, membership);
+        detector = new FailureDetector(settings, host, messenger, this::onVerdictChanged);
+        ClusterView cluster = new ClusterView(settings, membership, directory, intents, detector);
+        selector = new MemberSelector(host, cluster);
+        permitIssuer = new PermitIssuer(host, messenger, controller, cluster);
+        coordinator = new MoveCoordinator(host, messenger, controller, cluster, selector);
+        supervisor = new ReplicaSupervisor(settings.name(), controller, directory);
+        placementLoop = new PlacementLoop(host, supervisor, coordinator, this::updateWatches);
+    }
+
+    @Override
+    public void start(Map<String, byte[]> storedRecords, List<LocalReplica> replicas) {
+        replicas.forEach(supervisor::putReport);
+        new TreeMap<>(storedRecords).forEach((key, bytes) -> {
+            if (key.startsWith(RECORD_PREFIX)) {
+                restoreRecord(Codec.decode(StoredRecord.parser(), bytes));
+            }
+        });
+        startedEmpty = getClusterId() == 0;
+        membership.start();
+        prober.start();
+        detector.start();
+        updateWatches();
+        placementLoop.runSoon();
+    }
+
+    @Override
+    public void onMessage(String sender, byte[] message) {
+        Envelope envelope = Codec.decode(Envelope.parser(), message);
+        if (sender.equals(settings.name())) {
+            return;
+        }
+        if (envelope.getClusterId() != 0 && !initializeClusterId(envelope.getClusterId())) {
+            throw new IllegalArgumentException("node %s has cluster id %016x; expected %016x"
+                    .formatted(sender, envelope.getClusterId(), getClusterId()));
+        }
+        switch (envelope.getBodyCase()) {
+            case HEARTBEAT -> detector.onHeartbeat(sender, envelope.getHeartbeat());
+            case PING -> prober.onPing(sender, envelope.getPing());
+            case ACK -> {
+                prober.onAck(sender, envelope.getAck());
+                disseminator.onRootHash(sender, envelope.getAck().getRootHash());
+            }
+            case INDIRECT_PING -> prober.onIndirectPing(sender, envelope.getIndirectPing());
+            case INDIRECT_ACK -> prober.onIndirectAck(envelope.getIndirectAck());
+            case ENTRIES -> disseminator.onEntries(sender, envelope.getEntries());
+            case BUCKET_HASHES -> disseminator.onBucketHashes(sender, envelope.getBucketHashes());
+            case ENTRY_OFFER -> disseminator.onEntryOffer(sender, envelope.getEntryOffer());
+            case ENTRY_REQUEST -> disseminator.onEntryRequest(sender, envelope.getEntryRequest());
+            case DESCRIPTOR_REQUEST -> sendDescriptor(sender, envelope.getDescriptorRequest());
+            case PERMIT_REQUEST -> {
+                GroupEntry group = envelope.getPermitRequest().getGroup();
+                store.mergeEntry(Entry.newBuilder().setGroup(group).build(), sender);
+                permitIssuer.onPermitRequest(sender, envelope.getPermitRequest());
+            }
+            case PERMIT_RESPONSE -> coordinator.onPermitResponse(sender, envelope.getPermitResponse());
+            case PERMIT_RELEASE -> permitIssuer.onPermitRelease(sender, envelope.getPermitRelease());
+            case BODY_NOT_SET ->
+                throw new IllegalArgumentException("management message from node " + sender + " has an unknown kind");
+        }
+    }
+
+    @Override
+    public void onPeerConnected(String node, String address, long clusterId) {
+        if (node.equals(settings.name()) || (clusterId != 0 && !initializeClusterId(clusterId))) {
+            return;
+        }
+        MemberEntry entry = membership.findEntry(node);
+        if (entry == null || entry.getSuspect()) {
+            messenger.setAddress(node, address);
+            prober.sendPing(node);
+        }
+        detector.onPeerConnected(node);
+    }
+
+    @Override
+    public void onPeerRefused(String node) {
+        detector.onPeerRefused(node);
+    }
+
+    @Override
+    public void onReplicaChanged(LocalReplica replica) {
+        supervisor.putReport(replica);
+        supervisor.reconcileGroup(replica.groupId());
+        // A node failure changes many replicas at once; one update covers them.
+        if (!watchUpdateScheduled) {
+            watchUpdateScheduled = true;
+            host.schedule(0, () -> {
+                watchUpdateScheduled = false;
+                updateWatches();
+            });
+        }
+    }
+
+    @Override
+    public void onUnknownGroup(long groupId, String sender) {
+        sendDescriptor(sender, groupId);
+        messenger.send(sender, Envelope.newBuilder().setDescriptorRequest(groupId));
+    }
+
+    @Override
+    public long getClusterId() {
+        return messenger.getClusterId();
+    }
+
+    @Override
+    public boolean initializeClusterId(long clusterId) {
+        if (clusterId == 0) {
+            throw new IllegalArgumentException("clusterId must not be 0");
+        }
+        if (getClusterId() == 0) {
+            records.storeRecord("cluster", StoredRecord.newBuilder().setClusterId(clusterId));
+            setClusterId(clusterId);
+            prober.pingNeighbors();
+        }
+        return getClusterId() == clusterId;
+    }
+
+    @Override
+    public long getProcessId() {
+        return membership.getOwnEntry().getProcessId();
+    }
+
+    @Override
+    public boolean isSynchronized() {
+        return disseminator.hasCompletedExchange()
+                || (membership.getEntries().size() == 1
+                        && settings.seeds().stream().allMatch(settings.address()::equals));
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return membership.getEntries().stream().map(this::toMember).toList();
+    }
+
+    @Override
+    public @Nullable Member findMember(String node) {
+        MemberEntry entry = membership.findEntry(node);
+        return entry == null ? null : toMember(entry);
+    }
+
+    @Override
+    public boolean isReachable(String node) {
+        return !unreachableNodes.contains(node);
+    }
+
+    @Override
+    public List<String> chooseMembers(String namespace, int replicaCount) {
+        return selector.chooseMembers(namespace, replicaCount);
+    }
+
+    @Override
+    public List<String> chooseResizedMembers(long groupId, int replicaCount) {
+        GroupDescriptor group = directory.findDescriptor(groupId);
+        if (group == null || group.deleted()) {
+            return List.of();
+        }
+        return selector.resizeMembers(
+                group.members(), directory.getPrimaryHint(group).node(), replicaCount);
+    }
+
+    @Override
+    public void publishDescriptor(GroupDescriptor descriptor) {
+        directory.publishDescriptor(descriptor);
+    }
+
+    @Override
+    public @Nullable GroupDescriptor findDescriptor(long groupId) {
+        return directory.findDescriptor(groupId);
+    }
+
+    @Override
+    public @Nullable GroupDescriptor findDescriptor(String namespace) {
+        return directory.findDescriptor(namespace);
+    }
+
+    @Override
+    public List<GroupDescriptor> getDescriptors() {
+        return directory.getDescriptors();
+    }
+
+    @Override
+    public @Nullable PrimaryHint findPrimaryHint(long groupId) {
+        GroupDescriptor group = directory.findDescriptor(groupId);
+        return group == null || group.deleted() ? null : directory.getPrimaryHint(group);
+    }
+
+    @Override
+    public long getStoredBytes(long groupId) {
+        return directory.getStoredBytes(groupId);
+    }
+
+    @Override
+    public boolean isBalancerPaused() {
+        return intents.isBalancerPaused();
+    }
+
+    @Override
+    public void setBalancerPaused(boolean paused) {
+        intents.setBalancerPaused(paused);
+    }
+
+    @Override
+    public void setNodeIntent(String node, NodeIntent intent) {
+        intents.setNodeIntent(node, intent);
+    }
+
+    @Override
+    public void setTargetMembers(long groupId, List<String> members) {
+        intents.setTargetMembers(groupId, members);
+    }
+
+    @Override
+    public List<String> getTargetMembers(long groupId) {
+        return intents.getTargetMembers(groupId);
+    }
+
+    @Override
+    public void runWhenDurable(Runnable action) {
+        records.runWhenDurable(action);
+    }
+
+    @Override
+    public void handOver(Runnable onDone) {
+        permitIssuer.close();
+        placementLoop.handOver(onDone);
+    }
+
+    private void restoreRecord(StoredRecord record) {
+        if (record.hasClusterId()) {
+            setClusterId(record.getClusterId());
+        } else {
+            store.restoreEntry(record.getEntry());
+        }
+    }
+
+    private void setClusterId(long clusterId) {
+        messenger.setClusterId(clusterId);
+        host.onClusterIdChanged(clusterId);
+    }
+
+    private void onEntryChanged(Entry entry, @Nullable String source, boolean restored) {
+        if (!restored) {
+            disseminator.floodEntry(entry, source);
+        }
+        coordinator.onStateChanged();
+        switch (entry.getBodyCase()) {
+            case MEMBER -> {
+                MemberEntry member = entry.getMember();
+                if (!member.getName().equals(settings.name())) {
+                    messenger.setAddress(member.getName(), member.getAddress());
+                }
+                membership.applyEntry(member);
+            }
+            case GROUP -> onDescriptorChanged(entry.getGroup());
+            case HINT -> {
+                directory.applyEntry(entry.getHint());
+                GroupDescriptor group = directory.findDescriptor(entry.getHint().getGroupId());
+                if (group != null && !group.deleted()) {
+                    host.onGroupChanged(group);
+                }
+            }
+            case NODE_INTENT -> onNodeIntentChanged(entry.getNodeIntent());
+            case TARGET -> {
+                intents.applyEntry(entry.getTarget());
+                if (directory.getOwnGroupIds().contains(entry.getTarget().getGroupId())) {
+                    placementLoop.runSoon();
+                }
+            }
+            case BALANCER -> intents.applyEntry(entry.getBalancer());
+            case BODY_NOT_SET -> throw new IllegalStateException("the store accepted an entry without a body");
+        }
+    }
+
+    private void onDescriptorChanged(GroupEntry entry) {
+        boolean created = directory.findDescriptor(entry.getGroupId()) == null;
+        GroupDescriptor group = directory.applyEntry(entry);
+        if (created || group.deleted()) {
+            coordinator.onGroupCreatedOrDeleted();
+        }
+        if (created && !group.deleted()) {
+            selector.releaseReservation(group.namespace());
+        }
+        host.onGroupChanged(group);
+        supervisor.reconcileGroup(group.groupId());
+    }
+
+    private void onNodeIntentChanged(NodeIntentEntry entry) {
+        intents.applyEntry(entry);
+        onMemberChanged(entry.getNode());
+        // A new machine has taken the name of a node that was removed before this process started.
+        if (entry.getNode().equals(settings.name())
+                && entry.getRemoved()
+                && startedEmpty
+                && entry.getVersion() < startMicros) {
+            intents.setNodeIntent(settings.name(), NodeIntent.ACTIVE);
+        }
+    }
+
+    private void onMemberChanged(String node) {
+        updateReachability(node);
+        Member member = findMember(node);
+        if (member != null) {
+            host.onMemberChanged(member);
+        }
+    }
+
+    private void onVerdictChanged(String node) {
+        updateReachability(node);
+        if (detector.isFailed(node)) {
+            prober.probeNode(node);
+        }
+    }
+
+    /** Heartbeats decide for the nodes that are watched, and gossip for all others. */
+    private void updateReachability(String node) {
+        boolean failed =
+                detector.isWatched(node) ? detector.isFailed(node) : membership.getState(node) == Member.State.DEAD;
+        if (failed ? unreachableNodes.add(node) : unreachableNodes.remove(node)) {
+            host.onReachabilityChanged(node, !failed);
+        }
+    }
+
+    private void updateWatches() {
+        detector.setWatches(supervisor.computeWatches(), unreachableNodes::contains);
+    }
+
+    private void sendDescriptor(String node, long groupId) {
+        GroupDescriptor group = directory.findDescriptor(groupId);
+        if (group != null) {
+            Entry entry = Entry.newBuilder().setGroup(EntryRules.toEntry(group)).build();
+            disseminator.sendEntries(node, List.of(entry));
+        }
+    }
+
+    private Member toMember(MemberEntry entry) {
+        String node = entry.getName();
+        NodeLoad load = directory.getLoads().getLoad(node);
+        return new Member(
+                node,
+                entry.getAddress(),
+                entry.getZone(),
+                entry.getProcessId(),
+                membership.getState(node),
+                intents.getNodeIntent(node),
+                load.getReplicaCount(),
+                load.getPrimaryCount(),
+                load.getStoredBytes());
+    }
+}

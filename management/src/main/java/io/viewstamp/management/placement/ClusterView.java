@@ -1,0 +1,78 @@
+package io.viewstamp.management.placement;
+
+import io.viewstamp.management.ManagerSettings;
+import io.viewstamp.management.Member.State;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.detector.FailureDetector;
+import io.viewstamp.management.gossip.GroupDirectory;
+import io.viewstamp.management.gossip.Intents;
+import io.viewstamp.management.gossip.LoadTable.NodeLoad;
+import io.viewstamp.management.gossip.Membership;
+import io.viewstamp.management.wire.MemberEntry;
+import java.util.List;
+
+/** The cluster as this node knows it, in the terms of placement. */
+public record ClusterView(
+        ManagerSettings settings,
+        Membership membership,
+        GroupDirectory directory,
+        Intents intents,
+        FailureDetector detector) {
+
+    /**
+     * The weight of an empty replica, in bytes. A node's weight is the sum of its replicas' weights, so that one
+     * quantity balances both the replica count and the stored bytes, and the two goals cannot undo each other.
+     */
+    static final long REPLICA_WEIGHT = 256L << 20;
+
+    boolean isReachable(String node) {
+        return membership.getState(node) == State.ALIVE && !detector.isFailed(node);
+    }
+
+    String getOwnName() {
+        return settings.name();
+    }
+
+    boolean isActive(String node) {
+        return intents.getNodeIntent(node) == NodeIntent.ACTIVE;
+    }
+
+    boolean acceptsReplicas(String node) {
+        return isActive(node) && isReachable(node);
+    }
+
+    boolean needsReplacement(String node) {
+        long timeoutNanos = settings.replacementTimeout().toNanos();
+        return intents.getNodeIntent(node) == NodeIntent.REMOVED
+                || membership.isDeadFor(node, timeoutNanos)
+                || detector.isStalledFor(node, timeoutNanos);
+    }
+
+    NodeLoad getLoad(String node) {
+        return directory.getLoads().getLoad(node);
+    }
+
+    long getNodeWeight(String node) {
+        NodeLoad load = getLoad(node);
+        return load.getReplicaCount() * REPLICA_WEIGHT + load.getStoredBytes();
+    }
+
+    long getReplicaWeight(long groupId) {
+        return REPLICA_WEIGHT + directory.getStoredBytes(groupId);
+    }
+
+    /** Returns the number of other nodes in {@code members} that are in the zone of {@code node}. */
+    int countZoneOverlap(String node, List<String> members) {
+        String zone = getZone(node);
+        int overlap = 0;
+        for (String member : members) {
+            overlap += !member.equals(node) && getZone(member).equals(zone) ? 1 : 0;
+        }
+        return overlap;
+    }
+
+    private String getZone(String node) {
+        MemberEntry entry = membership.findEntry(node);
+        return entry == null ? "" : entry.getZone();
+    }
+}

@@ -1,0 +1,36 @@
+package io.viewstamp.management.placement;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.LocalReplica;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A group whose serving primary is on this node, in the epoch of the latest descriptor. */
+public record LedGroup(GroupDescriptor descriptor, LocalReplica replica) {
+    long getGroupId() {
+        return descriptor.groupId();
+    }
+
+    List<String> getMembers() {
+        return descriptor.members();
+    }
+
+    List<String> getBackups() {
+        return getMembersExcept(replica.primary());
+    }
+
+    List<String> getMembersExcept(String node) {
+        return getMembers().stream().filter(member -> !member.equals(node)).toList();
+    }
+
+    List<String> swapMember(String removed, String added) {
+        return Stream.concat(getMembersExcept(removed).stream(), Stream.of(added))
+                .toList();
+    }
+
+    /** Returns true for the primary, and for a backup that is reachable and caught up. */
+    boolean isHealthy(String member, ClusterView cluster) {
+        return member.equals(replica.primary())
+                || (cluster.isReachable(member) && replica.caughtUpBackups().contains(member));
+    }
+}

@@ -1,0 +1,324 @@
+package io.viewstamp.management.placement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.ReplicaController;
+import io.viewstamp.management.gossip.EntryRules;
+import io.viewstamp.management.placement.Step.Action;
+import io.viewstamp.management.placement.Step.Claim;
+import io.viewstamp.management.placement.Step.Reason;
+import io.viewstamp.management.transport.Messenger;
+import io.viewstamp.management.wire.Envelope;
+import io.viewstamp.management.wire.PermitKind;
+import io.viewstamp.management.wire.PermitRequest;
+import io.viewstamp.management.wire.PermitResponse;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the moves of the groups whose primary is on this node: it obtains a step's permits, then repeats the request to
+ * the replica until the epoch or the primary changes. Nothing is persisted; a new primary plans again.
+ */
+public final class MoveCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(MoveCoordinator.class);
+    private static final int MAX_REQUIRED_MOVE_COUNT = 8;
+    private static final long REPEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+    private static final long ANSWER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    private static final long TRANSFER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    private static final long RECONFIGURATION_TIMEOUT_NANOS = MINUTES.toNanos(5);
+
+    /** Balancing waits this long after a node arrives or a group is created or deleted, since more usually follow. */
+    private static final long SETTLE_NANOS = SECONDS.toNanos(10);
+
+    /** A search that found no move is repeated after this time, or after any change of the gossiped state. */
+    private static final long BALANCE_SEARCH_INTERVAL_NANOS = SECONDS.toNanos(30);
+
+    private static final class Move {
+        final long moveId;
+        final Step step;
+        final List<String> target;
+        final long startNanos;
+        int grantedCount;
+        long lastSendNanos;
+        long lastAnswerNanos;
+
+        Move(long moveId, Step step, List<String> target, long startNanos) {
+            this.moveId = moveId;
+            this.step = step;
+            this.target = target;
+            this.startNanos = startNanos;
+            lastAnswerNanos = startNanos;
+        }
+
+        boolean isGranted() {
+            return grantedCount == step.claims().size();
+        }
+
+        /** Returns the granted claims and the next one. */
+        List<Claim> getRequestedClaims() {
+            return step.claims()
+                    .subList(0, Math.min(grantedCount + 1, step.claims().size()));
+        }
+    }
+
+    private final ManagerHost host;
+    private final Messenger messenger;
+    private final ReplicaController controller;
+    private final ClusterView cluster;
+    private final Backoffs backoffs;
+    private final RepairPlanner repairPlanner;
+    private final BalancePlanner balancePlanner;
+    private final Map<Long, Move> moves = new LinkedHashMap<>();
+    private long lastGroupSetChangeNanos;
+    private long lastActivityNanos;
+    private long nextBalanceSearchNanos;
+
+    public MoveCoordinator(
+            ManagerHost host,
+            Messenger messenger,
+            ReplicaController controller,
+            ClusterView cluster,
+            MemberSelector selector) {
+        this.host = host;
+        this.messenger = messenger;
+        this.controller = controller;
+        this.cluster = cluster;
+        backoffs = new Backoffs(host);
+        repairPlanner = new RepairPlanner(cluster, selector, backoffs, this::countPrimaries);
+        balancePlanner = new BalancePlanner(cluster, selector, backoffs);
+        lastGroupSetChangeNanos = host.getNanoTime();
+        lastActivityNanos = lastGroupSetChangeNanos - SETTLE_NANOS;
+        nextBalanceSearchNanos = lastGroupSetChangeNanos;
+    }
+
+    /** Returns true while moves run or have just run, when {@link #runMoves} should be called more often. */
+    public boolean isActive() {
+        return !moves.isEmpty() || host.getNanoTime() - lastActivityNanos < SECONDS.toNanos(2);
+    }
+
+    public void onGroupCreatedOrDeleted() {
+        lastGroupSetChangeNanos = host.getNanoTime();
+    }
+
+    public void onStateChanged() {
+        nextBalanceSearchNanos = host.getNanoTime();
+    }
+
+    /** Continues, ends and starts moves. {@code groups} holds all groups that this node leads, by id. */
+    public void runMoves(Map<Long, LedGroup> groups) {
+        continueMoves(groups);
+        List<LedGroup> idleGroups = new ArrayList<>(groups.values());
+        idleGroups.removeIf(group -> moves.containsKey(group.getGroupId()));
+        Collections.shuffle(idleGroups, host.getRandom());
+        for (LedGroup group : idleGroups) {
+            if (countMoves(Action.RECONFIGURE, false) < MAX_REQUIRED_MOVE_COUNT) {
+                startMove(repairPlanner.planStep(group));
+            }
+        }
+        if (host.getNanoTime() - nextBalanceSearchNanos >= 0 && isBalancingAllowed()) {
+            startBalancingMoves(idleGroups);
+        }
+    }
+
+    /** Replaces all other moves by primary transfers. Returns false if none is in progress or possible. */
+    public boolean transferAllPrimaries(Map<Long, LedGroup> groups) {
+        for (Move move : List.copyOf(moves.values())) {
+            if (move.step.action() == Action.RECONFIGURE) {
+                abandonMove(move);
+            }
+        }
+        continueMoves(groups);
+        for (LedGroup group : groups.values()) {
+            if (!moves.containsKey(group.getGroupId())) {
+                startMove(repairPlanner.planTransfer(group, Reason.DRAIN, group.getBackups()));
+            }
+        }
+        return !moves.isEmpty();
+    }
+
+    public void onPermitResponse(String sender, PermitResponse response) {
+        Move move = moves.get(response.getGroupId());
+        if (move == null || move.moveId != response.getMoveId()) {
+            return;
+        }
+        if (!response.getGranted()) {
+            backoffs.recordRefusal(sender);
+            abandonMove(move);
+        } else if (sender.equals(move.getRequestedClaims().getLast().node())) {
+            move.lastAnswerNanos = host.getNanoTime();
+            if (!move.isGranted()) {
+                backoffs.recordGrant(sender);
+                move.grantedCount++;
+                advanceMove(move);
+            }
+        }
+    }
+
+    private void continueMoves(Map<Long, LedGroup> groups) {
+        long nowNanos = host.getNanoTime();
+        for (Move move : List.copyOf(moves.values())) {
+            lastActivityNanos = nowNanos;
+            Step step = move.step;
+            LedGroup group = groups.get(step.group().groupId());
+            boolean transfer = step.action() == Action.TRANSFER_PRIMARY;
+            boolean timedOut =
+                    nowNanos - move.startNanos >= (transfer ? TRANSFER_TIMEOUT_NANOS : RECONFIGURATION_TIMEOUT_NANOS)
+                            || (!step.claims().isEmpty() && nowNanos - move.lastAnswerNanos >= ANSWER_TIMEOUT_NANOS);
+            if (group == null || group.descriptor().epoch() != step.group().epoch()) {
+                // The step may have succeeded, so its permits stay until their issuers see its effect or they expire.
+                moves.remove(step.group().groupId());
+            } else if (timedOut) {
+                LOG.warn("Move of group {} to {} timed out", step.group().groupId(), step.members());
+                if (!step.claims().isEmpty()) {
+                    backoffs.excludeNode(move.getRequestedClaims().getLast().node());
+                }
+                abandonMove(move);
+            } else if (isObsolete(move, group)) {
+                abandonMove(move);
+            } else if (nowNanos - move.lastSendNanos >= REPEAT_INTERVAL_NANOS) {
+                sendPermitRequests(move, move.getRequestedClaims());
+                requestStep(move);
+            }
+        }
+    }
+
+    private boolean isObsolete(Move move, LedGroup group) {
+        Step step = move.step;
+        if (step.action() == Action.TRANSFER_PRIMARY) {
+            return !cluster.isReachable(step.members().getFirst());
+        }
+        boolean balancing = step.reason() == Reason.BALANCE;
+        boolean blocksRepair = step.reason() != Reason.REPAIR
+                && step.members().stream().anyMatch(cluster::needsReplacement)
+                && step.reason() != Reason.TARGET;
+        return blocksRepair
+                || !move.target.equals(repairPlanner.refreshTarget(group))
+                || (balancing && cluster.intents().isBalancerPaused())
+                || (balancing && !step.members().stream().allMatch(cluster::isReachable))
+                || step.claims().stream()
+                        .anyMatch(claim ->
+                                claim.kind() == PermitKind.ACCEPT_REPLICA && !cluster.acceptsReplicas(claim.node()));
+    }
+
+    /** While a failed node may still return, any balance is temporary, and moves towards it would be reversed. */
+    private boolean isBalancingAllowed() {
+        return !cluster.intents().isBalancerPaused()
+                && cluster.membership().getNanosSinceArrival() >= SETTLE_NANOS
+                && host.getNanoTime() - lastGroupSetChangeNanos >= SETTLE_NANOS
+                && cluster.membership().getFailedNodes().stream()
+                        .allMatch(node -> cluster.needsReplacement(node)
+                                || cluster.getLoad(node).getReplicaCount() == 0);
+    }
+
+    private void startBalancingMoves(List<LedGroup> idleGroups) {
+        List<LedGroup> groups = new ArrayList<>(idleGroups);
+        groups.removeIf(group ->
+                !cluster.intents().getTargetMembers(group.getGroupId()).isEmpty()
+                        || !group.getMembers().stream()
+                                .allMatch(node -> cluster.isActive(node) && group.isHealthy(node, cluster)));
+        boolean allEligible = groups.size() == idleGroups.size();
+        groups.removeIf(group -> moves.containsKey(group.getGroupId()));
+        if (countMoves(Action.RECONFIGURE, true) == 0) {
+            startMove(balancePlanner.planReplicaMove(groups));
+            groups.removeIf(group -> moves.containsKey(group.getGroupId()));
+        }
+        if (countMoves(Action.TRANSFER_PRIMARY, true) == 0) {
+            startMove(balancePlanner.planPrimaryTransfer(groups));
+        }
+        if (allEligible && !isActive()) {
+            nextBalanceSearchNanos = host.getNanoTime() + BALANCE_SEARCH_INTERVAL_NANOS;
+        }
+    }
+
+    private void startMove(@Nullable Step step) {
+        if (step == null) {
+            return;
+        }
+        long groupId = step.group().groupId();
+        lastActivityNanos = host.getNanoTime();
+        Move move = new Move(
+                host.getRandom().nextLong(), step, cluster.intents().getTargetMembers(groupId), lastActivityNanos);
+        moves.put(groupId, move);
+        advanceMove(move);
+    }
+
+    /** Requests the next permit, or the step itself once all are granted. */
+    private void advanceMove(Move move) {
+        Step step = move.step;
+        if (move.isGranted()) {
+            GroupDescriptor group = step.group();
+            LOG.info(
+                    "{} of group {} in epoch {} for {}: {} -> {}",
+                    step.action(),
+                    group.groupId(),
+                    group.epoch(),
+                    step.reason(),
+                    group.members(),
+                    step.members());
+            move.lastSendNanos = host.getNanoTime();
+            requestStep(move);
+        } else {
+            sendPermitRequests(move, List.of(step.claims().get(move.grantedCount)));
+        }
+    }
+
+    private void sendPermitRequests(Move move, List<Claim> claims) {
+        move.lastSendNanos = host.getNanoTime();
+        for (Claim claim : claims) {
+            PermitRequest.Builder request = PermitRequest.newBuilder()
+                    .setMoveId(move.moveId)
+                    .setGroup(EntryRules.toEntry(move.step.group()))
+                    .setKind(claim.kind())
+                    .setLimit(claim.limit())
+                    .setRequired(move.step.reason() != Reason.BALANCE);
+            messenger.send(claim.node(), Envelope.newBuilder().setPermitRequest(request));
+        }
+    }
+
+    private void requestStep(Move move) {
+        Step step = move.step;
+        if (!move.isGranted()) {
+            return;
+        }
+        switch (step.action()) {
+            case RECONFIGURE ->
+                controller.requestReconfiguration(
+                        step.group().groupId(), step.group().epoch(), step.members());
+            case TRANSFER_PRIMARY ->
+                controller.transferPrimary(
+                        step.group().groupId(), step.members().getFirst());
+        }
+    }
+
+    private void abandonMove(Move move) {
+        long groupId = move.step.group().groupId();
+        moves.remove(groupId);
+        List<String> issuers =
+                move.getRequestedClaims().stream().map(Claim::node).toList();
+        messenger.sendToAll(issuers, Envelope.newBuilder().setPermitRelease(groupId));
+    }
+
+    private long countMoves(Action action, boolean balancing) {
+        return moves.values().stream()
+                .filter(move -> move.step.action() == action && (move.step.reason() == Reason.BALANCE) == balancing)
+                .count();
+    }
+
+    private int countPrimaries(String node) {
+        long incomingCount = moves.values().stream()
+                .filter(move -> move.step.action() == Action.TRANSFER_PRIMARY
+                        && move.step.members().contains(node))
+                .count();
+        return cluster.getLoad(node).getPrimaryCount() + (int) incomingCount;
+    }
+}

@@ -1,0 +1,127 @@
+package io.viewstamp.management.placement;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.ReplicaController;
+import io.viewstamp.management.StartMode;
+import io.viewstamp.management.transport.Messenger;
+import io.viewstamp.management.wire.Envelope;
+import io.viewstamp.management.wire.PermitKind;
+import io.viewstamp.management.wire.PermitRequest;
+import io.viewstamp.management.wire.PermitResponse;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Admits the moves that change this node's load. The node knows its own load and all moves that involve it, which no
+ * planner does, so this is where moves are rate-limited and herding is prevented.
+ */
+public final class PermitIssuer {
+    private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final int MAX_REQUIRED_MOVE_COUNT = 4;
+
+    private record Permit(String holder, PermitRequest request, long expiryNanos) {}
+
+    private final ManagerHost host;
+    private final Messenger messenger;
+    private final ReplicaController controller;
+    private final ClusterView cluster;
+    private final Map<Long, Permit> permits = new LinkedHashMap<>();
+    private boolean closed;
+
+    public PermitIssuer(ManagerHost host, Messenger messenger, ReplicaController controller, ClusterView cluster) {
+        this.host = host;
+        this.messenger = messenger;
+        this.controller = controller;
+        this.cluster = cluster;
+    }
+
+    /** Refuses all further requests, because the process is about to exit. */
+    public void close() {
+        closed = true;
+    }
+
+    /** The caller has merged the request's descriptor into the directory. */
+    public void onPermitRequest(String sender, PermitRequest request) {
+        permits.values().removeIf(this::isFinished);
+        long groupId = request.getGroup().getGroupId();
+        GroupDescriptor group = cluster.directory().findDescriptor(groupId);
+        Permit previous = permits.remove(groupId);
+        boolean renewal = previous != null
+                && previous.holder().equals(sender)
+                && previous.request().getMoveId() == request.getMoveId();
+        boolean granted = group != null && isApplicable(request, group) && (renewal || hasCapacity(request));
+        if (group != null && granted) {
+            permits.put(groupId, new Permit(sender, request, host.getNanoTime() + LEASE_NANOS));
+            if (request.getKind() == PermitKind.ACCEPT_REPLICA) {
+                controller.startReplica(group, StartMode.RECONFIGURATION);
+            }
+        }
+        PermitResponse.Builder response = PermitResponse.newBuilder()
+                .setMoveId(request.getMoveId())
+                .setGroupId(groupId)
+                .setGranted(granted);
+        messenger.send(sender, Envelope.newBuilder().setPermitResponse(response));
+    }
+
+    public void onPermitRelease(String sender, long groupId) {
+        Permit permit = permits.get(groupId);
+        if (permit != null && permit.holder().equals(sender)) {
+            permits.remove(groupId);
+        }
+    }
+
+    private boolean isApplicable(PermitRequest request, GroupDescriptor group) {
+        String ownName = cluster.getOwnName();
+        boolean isMember = group.members().contains(ownName);
+        boolean available =
+                !closed && cluster.isActive(ownName) && !cluster.detector().isOwnNodeStalled();
+        return !group.deleted()
+                && group.epoch() == request.getGroup().getEpoch()
+                && switch (request.getKind()) {
+                    case RELEASE_REPLICA -> isMember;
+                    case ACCEPT_REPLICA -> available && !isMember;
+                    case ACCEPT_PRIMARY -> available && isMember;
+                    case PERMIT_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
+                };
+    }
+
+    private boolean hasCapacity(PermitRequest request) {
+        String ownName = cluster.getOwnName();
+        boolean forPrimary = request.getKind() == PermitKind.ACCEPT_PRIMARY;
+        List<PermitRequest> competing = permits.values().stream()
+                .map(Permit::request)
+                .filter(other -> (other.getKind() == PermitKind.ACCEPT_PRIMARY) == forPrimary)
+                .toList();
+        if (competing.size() >= (request.getRequired() ? MAX_REQUIRED_MOVE_COUNT : 1)) {
+            return false;
+        }
+        if (forPrimary) {
+            return cluster.getLoad(ownName).getPrimaryCount() <= request.getLimit();
+        }
+        long weight = cluster.getNodeWeight(ownName);
+        for (PermitRequest other : competing) {
+            if (other.getKind() == PermitKind.ACCEPT_REPLICA) {
+                weight += cluster.getReplicaWeight(other.getGroup().getGroupId());
+            }
+        }
+        return request.getKind() == PermitKind.RELEASE_REPLICA
+                ? weight >= request.getLimit()
+                : weight <= request.getLimit();
+    }
+
+    /** A permit ends at the moment at which its effect appears in this node's load, or when it is not renewed. */
+    private boolean isFinished(Permit permit) {
+        PermitRequest request = permit.request();
+        GroupDescriptor group =
+                cluster.directory().findDescriptor(request.getGroup().getGroupId());
+        return host.getNanoTime() - permit.expiryNanos() >= 0
+                || group == null
+                || group.deleted()
+                || group.epoch() > request.getGroup().getEpoch()
+                || (request.getKind() == PermitKind.ACCEPT_PRIMARY
+                        && cluster.directory().getPrimaryHint(group).node().equals(cluster.getOwnName()));
+    }
+}

@@ -1,0 +1,144 @@
+package io.viewstamp.management.placement;
+
+import io.viewstamp.management.placement.MemberSelector.Candidate;
+import io.viewstamp.management.placement.Step.Claim;
+import io.viewstamp.management.placement.Step.Reason;
+import io.viewstamp.management.wire.PermitKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the steps that do not depend on the balancer: explicit targets, replacement of failed members, and draining.
+ * The primary never removes itself; it hands over its role, and its successor removes it.
+ */
+final class RepairPlanner {
+    private final ClusterView cluster;
+    private final MemberSelector selector;
+    private final Backoffs backoffs;
+    private final ToIntFunction<String> primaryCounts;
+
+    /** {@code primaryCounts} includes the transfers that this node has in progress. */
+    RepairPlanner(
+            ClusterView cluster, MemberSelector selector, Backoffs backoffs, ToIntFunction<String> primaryCounts) {
+        this.cluster = cluster;
+        this.selector = selector;
+        this.backoffs = backoffs;
+        this.primaryCounts = primaryCounts;
+    }
+
+    /** Returns the group's target, after clearing one that is reached or can no longer be reached. */
+    List<String> refreshTarget(LedGroup group) {
+        List<String> target = cluster.intents().getTargetMembers(group.getGroupId());
+        boolean reached = target.size() == group.getMembers().size() && target.containsAll(group.getMembers());
+        boolean unreachable = target.stream()
+                .anyMatch(node -> cluster.needsReplacement(node)
+                        || (!cluster.isActive(node) && !group.getMembers().contains(node)));
+        if (reached || unreachable) {
+            cluster.intents().clearTarget(group.getGroupId());
+            return List.of();
+        }
+        return target;
+    }
+
+    @Nullable
+    Step planStep(LedGroup group) {
+        List<String> target = refreshTarget(group);
+        Step step = target.isEmpty() ? null : planTargetStep(group, target);
+        if (step != null) {
+            return step;
+        }
+        if (!cluster.isActive(cluster.getOwnName())) {
+            step = planTransfer(group, Reason.DRAIN, filterNodes(group.getBackups(), cluster::isActive));
+        }
+        for (String backup : group.getBackups()) {
+            if (step == null && cluster.needsReplacement(backup)) {
+                step = planSwap(group, Reason.REPAIR, backup);
+            }
+        }
+        for (String backup : group.getBackups()) {
+            // Draining is not urgent, so it does not take a healthy member from a degraded group.
+            if (step == null && target.isEmpty() && !cluster.isActive(backup) && areOthersHealthy(group, backup)) {
+                step = planSwap(group, Reason.DRAIN, backup);
+            }
+        }
+        return step;
+    }
+
+    /** Plans a transfer to the best healthy one of {@code backups}, or returns null if there is none. */
+    @Nullable
+    Step planTransfer(LedGroup group, Reason reason, List<String> backups) {
+        return backups.stream()
+                .filter(node -> group.isHealthy(node, cluster))
+                .min(Comparator.comparing((String node) -> !cluster.isActive(node))
+                        .thenComparingInt(primaryCounts))
+                .map(node -> Step.createTransfer(group.descriptor(), reason, node, List.of()))
+                .orElse(null);
+    }
+
+    private @Nullable Step planTargetStep(LedGroup group, List<String> target) {
+        List<String> members = group.getMembers();
+        List<String> missing = filterNodes(target, node -> !members.contains(node) && cluster.isReachable(node));
+        List<String> surplus = new ArrayList<>(filterNodes(group.getBackups(), node -> !target.contains(node)));
+        surplus.sort(Comparator.comparing(node -> group.isHealthy(node, cluster)));
+        int sizeChange = 2 * Integer.signum(target.size() - members.size());
+        int addedCount = sizeChange == 0 ? 1 : Math.max(0, sizeChange);
+        int removedCount = addedCount - sizeChange;
+        if (surplus.size() < removedCount) {
+            return planTransfer(group, Reason.TARGET, filterNodes(group.getBackups(), target::contains));
+        }
+        if (missing.size() < addedCount) {
+            return null;
+        }
+        List<String> added = missing.subList(0, addedCount);
+        List<String> next = new ArrayList<>(members);
+        next.removeAll(surplus.subList(0, removedCount));
+        next.addAll(added);
+        long healthyCount = next.stream()
+                .filter(node -> added.contains(node) || group.isHealthy(node, cluster))
+                .count();
+        if (healthyCount <= next.size() / 2) {
+            return null;
+        }
+        List<Claim> claims = added.stream()
+                .map(node -> new Claim(node, PermitKind.ACCEPT_REPLICA, Long.MAX_VALUE))
+                .toList();
+        return Step.createReconfiguration(group.descriptor(), Reason.TARGET, cluster.getOwnName(), next, claims);
+    }
+
+    /**
+     * Many primaries replace one node at once and would all choose the same least loaded node. The limit makes that
+     * node refuse as soon as the replicas that it has already admitted make it worse than the next candidate.
+     */
+    private @Nullable Step planSwap(LedGroup group, Reason reason, String removed) {
+        List<Candidate> ranked = selector.rankCandidates(group.getMembers(), group.getMembersExcept(removed));
+        List<Candidate> available = backoffs.selectAvailable(ranked, 0);
+        if (available.isEmpty()) {
+            return null;
+        }
+        Candidate chosen = available.getFirst();
+        long limit = ranked.stream()
+                .filter(other -> !other.equals(chosen) && other.zoneOverlap() == chosen.zoneOverlap())
+                .findFirst()
+                .map(other -> Math.max(other.loadLevel(), chosen.loadLevel()) * ClusterView.REPLICA_WEIGHT
+                        + ClusterView.REPLICA_WEIGHT / 2)
+                .orElse(Long.MAX_VALUE);
+        return Step.createReconfiguration(
+                group.descriptor(),
+                reason,
+                cluster.getOwnName(),
+                group.swapMember(removed, chosen.node()),
+                List.of(new Claim(chosen.node(), PermitKind.ACCEPT_REPLICA, limit)));
+    }
+
+    private boolean areOthersHealthy(LedGroup group, String member) {
+        return group.getMembersExcept(member).stream().allMatch(node -> group.isHealthy(node, cluster));
+    }
+
+    private static List<String> filterNodes(List<String> nodes, Predicate<String> condition) {
+        return nodes.stream().filter(condition).toList();
+    }
+}
