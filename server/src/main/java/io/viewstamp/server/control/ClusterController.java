@@ -1,56 +1,201 @@
 package io.viewstamp.server.control;
 
-import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Manager;
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.ManagerSettings;
+import io.viewstamp.management.Member;
+import io.viewstamp.management.node.GossipManager;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.DataPlane.HostedReplica;
 import io.viewstamp.server.NodeIdentity;
+import io.viewstamp.server.control.ControlProto.Call;
+import io.viewstamp.server.control.ControlProto.Reply;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
-/** The control plane of one node. */
+/** The control plane of one node: wires the manager, the catalog and the request handlers to the data plane. */
 public final class ClusterController implements ControlPlane {
-    private final NodeIdentity identity;
     private final DataPlane dataPlane;
+    private final Manager manager;
+    private final NodeRpc rpc;
+    private final CatalogAcceptor acceptor;
+    private final CatalogHost catalogHost;
+    private final CallHandler callHandler;
+    private final RequestHandler requestHandler;
+    private final Map<String, String> addressesByNode = new HashMap<>();
 
     public ClusterController(NodeIdentity identity, DataPlane dataPlane) {
-        this.identity = identity;
         this.dataPlane = dataPlane;
+        Scheduler scheduler = new Scheduler(dataPlane);
+        ManagerSettings settings = new ManagerSettings(
+                identity.name(),
+                identity.advertisedAddress(),
+                identity.zone(),
+                identity.seeds(),
+                identity.replacementTimeout());
+        this.rpc = new NodeRpc(identity.name(), dataPlane, scheduler, new MessageReceiver());
+        this.manager = new GossipManager(settings, new ManagerEnvironment(), new ReplicaAdapter(dataPlane));
+        ControlContext context = new ControlContext(identity, dataPlane, manager, scheduler, rpc);
+        GroupStarter starter = new GroupStarter(context);
+        this.acceptor = new CatalogAcceptor(context);
+        this.catalogHost = new CatalogHost(context, starter);
+        this.callHandler = new CallHandler(context, acceptor, starter, catalogHost);
+        this.requestHandler = new RequestHandler(context, acceptor, starter);
     }
 
     @Override
-    public void start(Map<String, byte[]> records, List<HostedReplica> replicas) {}
+    public void start(Map<String, byte[]> records, List<HostedReplica> replicas) {
+        acceptor.restore(records);
+        manager.start(
+                records, replicas.stream().map(ReplicaAdapter::toLocalReplica).toList());
+        replicas.forEach(catalogHost::onReplicaChanged);
+    }
 
     @Override
-    public void onControlMessage(String node, byte[] message) {}
+    public void onControlMessage(String node, byte[] message) {
+        rpc.onMessage(node, message);
+    }
 
     @Override
-    public void onPeerConnected(String node, String address, long clusterId) {}
+    public void onPeerConnected(String node, String address, long clusterId) {
+        manager.onPeerConnected(node, address, clusterId);
+    }
 
     @Override
-    public void onPeerRefused(String node) {}
+    public void onPeerRefused(String node) {
+        manager.onPeerRefused(node);
+        rpc.failCalls(node);
+    }
 
     @Override
-    public void onReplicaChanged(HostedReplica replica) {}
+    public void onReplicaChanged(HostedReplica replica) {
+        manager.onReplicaChanged(ReplicaAdapter.toLocalReplica(replica));
+        catalogHost.onReplicaChanged(replica);
+    }
 
     @Override
-    public void onUnknownGroup(long groupId, String sender) {}
+    public void onUnknownGroup(long groupId, String sender) {
+        manager.onUnknownGroup(groupId, sender);
+    }
 
     @Override
     public void onRequest(Request request, Consumer<Response.Builder> responder) {
-        responder.accept(Response.newBuilder()
-                .setId(request.getId())
-                .setFailure(Failure.newBuilder()
-                        .setCode(FailureCode.UNAVAILABLE)
-                        .setMessage("node " + identity.name() + " is not initialized")));
+        requestHandler.handle(request, responder);
     }
 
     @Override
     public void handOver(Runnable onDone) {
-        dataPlane.schedule(0, onDone);
+        manager.handOver(onDone);
+    }
+
+    private final class MessageReceiver implements NodeRpc.Receiver {
+        @Override
+        public long getClusterId() {
+            return manager.getClusterId();
+        }
+
+        @Override
+        public void onGossip(String sender, byte[] message) {
+            manager.onMessage(sender, message);
+        }
+
+        @Override
+        public CompletableFuture<Reply.Builder> onCall(Call call) {
+            return callHandler.handle(call);
+        }
+    }
+
+    private final class ManagerEnvironment implements ManagerHost {
+        @Override
+        public long getNanoTime() {
+            return dataPlane.getNanoTime();
+        }
+
+        @Override
+        public long getWallClockMicros() {
+            return dataPlane.getWallClockMicros();
+        }
+
+        @Override
+        public RandomGenerator getRandom() {
+            return dataPlane.getRandom();
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable action) {
+            dataPlane.schedule(delayNanos, action);
+        }
+
+        @Override
+        public void setPeerAddress(String node, String address) {
+            dataPlane.setPeerAddress(node, address);
+        }
+
+        @Override
+        public void sendMessage(String node, byte[] message) {
+            rpc.sendGossip(node, message);
+        }
+
+        @Override
+        public void sendMessageToAddress(String address, byte[] message) {
+            rpc.sendGossipToAddress(address, message);
+        }
+
+        @Override
+        public void storeRecord(String key, byte[] value, Runnable onDurable) {
+            dataPlane.storeRecord(key, value, onDurable);
+        }
+
+        @Override
+        public long getSyncStallNanos() {
+            return dataPlane.getSyncStallNanos();
+        }
+
+        @Override
+        public long getLoopStallNanos() {
+            return dataPlane.getLoopStallNanos();
+        }
+
+        @Override
+        public void onClusterIdChanged(long clusterId) {
+            dataPlane.setClusterId(clusterId);
+        }
+
+        @Override
+        public void onReachabilityChanged(String node, boolean reachable) {
+            dataPlane.setReachable(node, reachable);
+        }
+
+        @Override
+        public void onGroupChanged(GroupDescriptor descriptor) {
+            if (descriptor.deleted()) {
+                dataPlane.deleteGroup(descriptor.groupId());
+            } else {
+                dataPlane.setRoute(Descriptors.createRoute(manager, descriptor));
+            }
+            if (descriptor.isCatalog()) {
+                dataPlane.schedule(0, catalogHost::reconcile);
+            }
+        }
+
+        /** Routes contain addresses, so they change when a member's address does. */
+        @Override
+        public void onMemberChanged(Member member) {
+            if (!member.address().equals(addressesByNode.put(member.name(), member.address()))) {
+                for (GroupDescriptor descriptor : manager.getDescriptors()) {
+                    if (descriptor.members().contains(member.name())) {
+                        dataPlane.setRoute(Descriptors.createRoute(manager, descriptor));
+                    }
+                }
+            }
+        }
     }
 }

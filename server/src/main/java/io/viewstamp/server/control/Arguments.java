@@ -1,0 +1,73 @@
+package io.viewstamp.server.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.FailureCode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Validates the arguments of administrative requests. */
+final class Arguments {
+    private static final int MAX_NAME_LENGTH = 128;
+    private static final Pattern NAMESPACE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+
+    private Arguments() {}
+
+    /** Quotes, escapes and shortens text from a user, for a message or a log. */
+    static String quote(String text) {
+        String shortened = text.length() > MAX_NAME_LENGTH ? text.substring(0, MAX_NAME_LENGTH) + "..." : text;
+        return "\"" + TextFormat.escapeBytes(ByteString.copyFromUtf8(shortened)) + "\"";
+    }
+
+    static void checkNamespace(String namespace) {
+        if (namespace.length() > MAX_NAME_LENGTH
+                || !NAMESPACE_NAME.matcher(namespace).matches()) {
+            throw reject("namespace=" + quote(namespace) + " must have 1 to " + MAX_NAME_LENGTH
+                    + " ASCII letters, digits, '.', '_' or '-', and begin with a letter or digit");
+        }
+    }
+
+    static void checkReplicaCount(int replicaCount) {
+        if (replicaCount != 3 && replicaCount != 5) {
+            throw reject("replica_count=" + Integer.toUnsignedString(replicaCount) + " must be 3 or 5");
+        }
+    }
+
+    /** Checks that {@code nodes} can be the members of a group. */
+    static void checkMembers(ControlContext context, List<String> nodes) {
+        if (nodes.size() != 3 && nodes.size() != 5) {
+            throw reject("nodes has " + nodes.size() + " names, but a group has 3 or 5 members");
+        }
+        Set<String> seen = new HashSet<>();
+        for (String node : nodes) {
+            if (!seen.add(node)) {
+                throw reject("nodes names " + quote(node) + " more than once");
+            }
+            NodeIntent intent = context.requireMember(node).intent();
+            if (intent != NodeIntent.ACTIVE) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "node " + node + " is " + intent.name().toLowerCase(Locale.ROOT) + " and accepts no replicas");
+            }
+        }
+    }
+
+    static void checkAddress(String address) {
+        int separator = address.lastIndexOf(':');
+        String port = address.substring(separator + 1);
+        if (separator <= 0
+                || !address.chars().allMatch(character -> character > ' ' && character < 0x7f)
+                || !port.matches("[1-9][0-9]{0,4}")
+                || Integer.parseInt(port) > 65_535) {
+            throw reject("endpoint=" + quote(address) + " must be HOST:PORT");
+        }
+    }
+
+    static ControlException reject(String message) {
+        return new ControlException(FailureCode.INVALID_ARGUMENT, message);
+    }
+}

@@ -1,0 +1,116 @@
+package io.viewstamp.server.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.server.control.ControlProto.Call;
+import io.viewstamp.server.control.ControlProto.CatalogRequest;
+import io.viewstamp.server.control.ControlProto.Reply;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends requests to the catalog's primary, from any node. */
+final class CatalogClient {
+    private static final long RESOLVE_TIMEOUT_MILLIS = 2_000;
+
+    private final ControlContext context;
+
+    CatalogClient(ControlContext context) {
+        this.context = context;
+    }
+
+    /** Finds a namespace in gossip. An unknown name may have been created just now, so the catalog is asked. */
+    CompletableFuture<GroupDescriptor> resolve(String namespace) {
+        Arguments.checkNamespace(namespace);
+        GroupDescriptor known = context.manager().findDescriptor(namespace);
+        if (known != null) {
+            return completedFuture(known);
+        }
+        Call.Builder call =
+                Call.newBuilder().setCatalogRequest(CatalogRequest.newBuilder().setResolve(namespace));
+        CompletableFuture<Reply> reply = new GroupClient(context, context.requireCatalog())
+                .callWithRetries(
+                        context.scheduler().computeDeadline(RESOLVE_TIMEOUT_MILLIS),
+                        node -> context.rpc().call(node, call, NodeRpc.QUERY_TIMEOUT_MILLIS));
+        return Futures.explainFailure(
+                        reply,
+                        FailureCode.UNAVAILABLE,
+                        "node " + context.identity().name() + " knows no namespace " + namespace
+                                + ", and the catalog is unavailable")
+                .thenApply(this::mergeDescriptor);
+    }
+
+    /** Like {@link #resolve}, but also accepts the catalog's display name. */
+    CompletableFuture<GroupDescriptor> resolveGroup(String name) {
+        return name.equals(Descriptors.CATALOG_DISPLAY_NAME)
+                ? completedFuture(context.requireCatalog())
+                : resolve(name);
+    }
+
+    /** Runs a request that activates a group, and makes that group known on this node. */
+    CompletableFuture<GroupDescriptor> callForGroup(AdminRequest request, long deadlineNanos) {
+        return call(request, deadlineNanos).thenApply(this::mergeDescriptor);
+    }
+
+    /** Runs {@code request} on the catalog's primary. It fails with UNAVAILABLE only if it had no effect. */
+    CompletableFuture<Reply> call(AdminRequest request, long deadlineNanos) {
+        return new ForwardedRequest(request, deadlineNanos).run();
+    }
+
+    private GroupDescriptor mergeDescriptor(Reply reply) {
+        context.manager().publishDescriptor(Descriptors.fromGroupState(reply.getGroup()));
+        return context.requireGroup(reply.getGroup().getGroupId());
+    }
+
+    private final class ForwardedRequest {
+        private final AdminRequest request;
+        private final long deadlineNanos;
+        private final long requestToken = context.dataPlane().getRandom().nextLong() | 1;
+        private boolean outcomeUnknown;
+
+        ForwardedRequest(AdminRequest request, long deadlineNanos) {
+            this.request = request;
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        CompletableFuture<Reply> run() {
+            return Futures.recover(context.scheduler().retry(deadlineNanos, this::runAttempt), failure -> {
+                throw failure.explainIfRetryable(
+                        outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.UNAVAILABLE,
+                        outcomeUnknown
+                                ? "the request has not finished, and may still take effect"
+                                : "nothing was changed");
+            });
+        }
+
+        private CompletableFuture<Reply> runAttempt() {
+            // The read comes first so that a catalog without a quorum causes a definite failure.
+            CompletableFuture<String> primary =
+                    new GroupClient(context, context.requireCatalog()).confirmPrimary(deadlineNanos);
+            return Futures.recover(primary, failure -> {
+                        throw new ControlException(
+                                FailureCode.UNAVAILABLE,
+                                "the catalog is not serving ("
+                                        + failure.getFailure().getMessage() + "); see: viewstamp status");
+                    })
+                    .thenCompose(this::sendRequest);
+        }
+
+        private CompletableFuture<Reply> sendRequest(String node) {
+            long remainingMillis = context.scheduler().getRemainingMillis(deadlineNanos);
+            // The primary gives up earlier, so that its reason arrives before this node's deadline.
+            long primaryTimeoutMillis = remainingMillis - Math.min(remainingMillis / 10, 250);
+            Call.Builder call = Call.newBuilder()
+                    .setCatalogRequest(CatalogRequest.newBuilder()
+                            .setRequestToken(requestToken)
+                            .setRequest(request.toBuilder().setTimeoutMillis((int) primaryTimeoutMillis)));
+            CompletableFuture<Reply> reply =
+                    context.rpc().call(node, call, Math.min(remainingMillis, NodeRpc.UPDATE_TIMEOUT_MILLIS));
+            return Futures.recover(reply, failure -> {
+                outcomeUnknown |= failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+                throw failure;
+            });
+        }
+    }
+}

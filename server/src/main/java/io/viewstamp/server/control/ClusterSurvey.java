@@ -1,0 +1,144 @@
+package io.viewstamp.server.control;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Member;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.control.ControlProto.Call;
+import io.viewstamp.server.control.ControlProto.ReplicaState;
+import io.viewstamp.server.control.ControlProto.Survey;
+import io.viewstamp.server.control.ControlProto.SurveyReply;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** What the nodes that replied in time report about their replicas. One call to each node covers all its groups. */
+final class ClusterSurvey {
+    private final NavigableMap<String, SurveyReply> repliesByNode = new TreeMap<>();
+    private final Map<Long, NavigableMap<String, ReplicaState>> replicasByGroupId = new HashMap<>();
+
+    /** Asks every reachable node about {@code groupIds}, or about all its replicas if that is empty. */
+    static CompletableFuture<ClusterSurvey> collect(ControlContext context, List<Long> groupIds) {
+        List<String> nodes = context.manager().getMembers().stream()
+                .map(Member::name)
+                .filter(context.manager()::isReachable)
+                .toList();
+        return collect(context, nodes, Survey.newBuilder().addAllGroupIds(groupIds));
+    }
+
+    static CompletableFuture<ClusterSurvey> collect(
+            ControlContext context, List<String> nodes, Survey.Builder request) {
+        ClusterSurvey survey = new ClusterSurvey();
+        Call.Builder call = Call.newBuilder().setSurvey(request);
+        return Futures.runAll(
+                        nodes,
+                        node -> Futures.ignoreFailure(context.rpc().call(node, call, NodeRpc.QUERY_TIMEOUT_MILLIS)))
+                .thenApply(replies -> {
+                    for (int index = 0; index < nodes.size(); index++) {
+                        String node = nodes.get(index);
+                        replies.get(index).ifPresent(reply -> survey.addReply(node, reply.getSurvey()));
+                    }
+                    return survey;
+                });
+    }
+
+    /** Builds this node's reply. */
+    static CompletableFuture<SurveyReply> answer(ControlContext context, Survey request) {
+        CompletableFuture<List<HostedReplica>> reports = new CompletableFuture<>();
+        context.dataPlane().collectReports(reports::complete);
+        return reports.thenApply(replicas -> {
+            SurveyReply.Builder reply = SurveyReply.newBuilder();
+            Set<Long> groupIds = new HashSet<>(request.getGroupIdsList());
+            for (HostedReplica replica : replicas) {
+                if (groupIds.isEmpty() || groupIds.contains(replica.groupId())) {
+                    reply.addReplicas(describeReplica(replica));
+                }
+            }
+            for (long groupId : request.getGroupIdsList()) {
+                GroupDescriptor descriptor = context.manager().findDescriptor(groupId);
+                if (descriptor != null) {
+                    reply.putKnownEpochs(groupId, descriptor.deleted() ? Long.MAX_VALUE : descriptor.epoch());
+                }
+            }
+            String subject = request.getSubjectNode();
+            return reply.setSubjectReachable(context.manager().findMember(subject) != null
+                            && context.manager().isReachable(subject))
+                    .build();
+        });
+    }
+
+    private static ReplicaState describeReplica(HostedReplica replica) {
+        ReplicaReport report = replica.report();
+        return ReplicaState.newBuilder()
+                .setGroupId(replica.groupId())
+                .setStatus(ReplicaState.Status.valueOf(report.status().name()))
+                .setEpoch(report.configuration().epoch())
+                .addAllMembers(report.configuration().members())
+                .setView(report.view())
+                .setServing(report.serving())
+                .setOpNumber(report.opNumber())
+                .setCommitNumber(report.commitNumber())
+                .setStateLost(report.stateLost())
+                .addAllDeclaredLost(report.declaredLost())
+                .setInfo(replica.info())
+                .build();
+    }
+
+    private void addReply(String node, SurveyReply reply) {
+        repliesByNode.put(node, reply);
+        for (ReplicaState replica : reply.getReplicasList()) {
+            replicasByGroupId
+                    .computeIfAbsent(replica.getGroupId(), _ -> new TreeMap<>())
+                    .put(node, replica);
+        }
+    }
+
+    boolean hasReplied(String node) {
+        return repliesByNode.containsKey(node);
+    }
+
+    /** Returns the replies by node name. */
+    NavigableMap<String, SurveyReply> getReplies() {
+        return repliesByNode;
+    }
+
+    /** Returns the replicas on {@code node}, without tombstones. */
+    List<ReplicaState> getRunningReplicas(String node) {
+        return repliesByNode.getOrDefault(node, SurveyReply.getDefaultInstance()).getReplicasList().stream()
+                .filter(replica -> replica.getStatus() != ReplicaState.Status.RETIRED)
+                .toList();
+    }
+
+    /** Returns a group's replicas by node name. */
+    NavigableMap<String, ReplicaState> getReplicas(long groupId) {
+        return replicasByGroupId.getOrDefault(groupId, Collections.emptyNavigableMap());
+    }
+
+    /** Returns the latest epoch of a surveyed group in any replica or gossip state; the maximum if it is deleted. */
+    long getLatestEpoch(long groupId) {
+        return Stream.concat(
+                        repliesByNode.values().stream().map(reply -> reply.getKnownEpochsOrDefault(groupId, 0)),
+                        getReplicas(groupId).values().stream().map(ReplicaState::getEpoch))
+                .reduce(0L, Math::max);
+    }
+
+    /** Returns those of {@code nodes} that replied, and fails unless they are a majority. */
+    List<String> requireMajority(List<String> nodes, String operation) {
+        List<String> replied = nodes.stream().filter(this::hasReplied).toList();
+        if (2 * replied.size() <= nodes.size()) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    operation + " needs replies from a majority of the " + nodes.size() + " known nodes, but only "
+                            + replied.size() + " replied; the others may be running on the other side of a partition");
+        }
+        return replied;
+    }
+}

@@ -1,0 +1,182 @@
+package io.viewstamp.server.control;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceInfo.Lifecycle;
+import io.viewstamp.server.control.CatalogStore.Entry;
+import io.viewstamp.server.control.ControlProto.Call;
+import io.viewstamp.server.control.ControlProto.ExportKeys;
+import io.viewstamp.server.control.ControlProto.NamespaceRecord.PendingGroup;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a namespace's group that cannot recover with a new group, filled with the keys of the best surviving
+ * replica. The new group id keeps a returning member of the old group from mixing its log with the new one.
+ */
+final class ForcedRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
+
+    /** Longer than a view change, so that a group is not replaced in the middle of a failover. */
+    private static final long SERVING_CHECK_MILLIS = 3_000;
+
+    private static final long PAGE_TIMEOUT_MILLIS = 10_000;
+
+    private final ControlContext context;
+    private final NamespaceLifecycle lifecycle;
+    private final GroupStarter starter;
+
+    private record Survivor(String node, NamespaceInfo info) {}
+
+    ForcedRecovery(ControlContext context, NamespaceLifecycle lifecycle, GroupStarter starter) {
+        this.context = context;
+        this.lifecycle = lifecycle;
+        this.starter = starter;
+    }
+
+    /** Fails if the group answers a quorum-confirmed read soon. */
+    static CompletableFuture<Empty> checkNotServing(ControlContext context, GroupDescriptor group) {
+        long deadlineNanos = context.scheduler().computeDeadline(SERVING_CHECK_MILLIS);
+        return Futures.ignoreFailure(new GroupClient(context, group).confirmPrimary(deadlineNanos))
+                .thenApply(primary -> {
+                    if (primary.isPresent()) {
+                        throw createServingFailure(group, primary.get());
+                    }
+                    return Empty.getDefaultInstance();
+                });
+    }
+
+    private static ControlException createServingFailure(GroupDescriptor group, String primary) {
+        return new ControlException(
+                FailureCode.FAILED_PRECONDITION,
+                "namespace " + Descriptors.getDisplayName(group) + " is serving, with primary " + primary
+                        + "; forced recovery is only for a group that cannot recover");
+    }
+
+    CompletableFuture<Entry> recover(Entry entry, long requestToken) {
+        if (!entry.record().hasActive()) {
+            throw NamespaceLifecycle.createNotFoundFailure(entry.namespace());
+        }
+        if (entry.record().getActive().getRequestToken() == requestToken) {
+            return lifecycle.finishActivation(entry);
+        }
+        GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
+        return checkNotServing(context, oldGroup)
+                .thenCompose(_ -> findSurvivor(oldGroup))
+                .thenCompose(survivor -> {
+                    NamespaceInfo info = survivor.map(Survivor::info).orElse(NamespaceInfo.getDefaultInstance());
+                    long quotaBytes = Math.max(
+                            info.getQuotaBytes(),
+                            entry.record().getActive().getActivation().getQuotaBytes());
+                    long grantDelayMillis = info.getLifecycle() == Lifecycle.SEALED
+                            ? info.getLongestGrantTtlMillis()
+                            : Limits.MAX_CANDIDATE_TTL_MILLIS;
+                    return lifecycle
+                            .startPendingGroup(
+                                    entry,
+                                    chooseMembers(oldGroup),
+                                    requestToken,
+                                    quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
+                            .thenCompose(started ->
+                                    lifecycle.abortOnFailure(started, copySurvivor(oldGroup, survivor, started)))
+                            .thenCompose(filled -> {
+                                LOG.warn(
+                                        "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
+                                        oldGroup.groupId(),
+                                        entry.namespace(),
+                                        survivor.map(Survivor::node).orElse("no replica"),
+                                        info.getRevision());
+                                return lifecycle.commitActive(
+                                        filled,
+                                        lifecycle.computeStartRevision(filled, info.getRevision()),
+                                        grantDelayMillis);
+                            });
+                });
+    }
+
+    /** A group of 5 shrinks to 3 if fewer than 5 nodes are left. */
+    private List<String> chooseMembers(GroupDescriptor oldGroup) {
+        long aliveCount = context.manager().getMembers().stream()
+                .filter(member -> member.intent() == NodeIntent.ACTIVE
+                        && context.manager().isReachable(member.name()))
+                .count();
+        int oldSize = oldGroup.members().size();
+        return starter.chooseMembers(oldGroup.namespace(), aliveCount < oldSize ? Math.min(oldSize, 3) : oldSize);
+    }
+
+    /** Returns the replica with the latest state, or nothing if it is certain that no member has any. */
+    private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
+        return ClusterSurvey.collect(context, List.of(group.groupId())).thenApply(survey -> {
+            List<Survivor> survivors = new ArrayList<>();
+            survey.getReplicas(group.groupId()).forEach((node, replica) -> {
+                if (replica.getServing()) {
+                    throw createServingFailure(group, node);
+                }
+                NamespaceInfo info = replica.getInfo();
+                if (info.getLifecycle() != Lifecycle.CREATED || info.getKeyCount() > 0) {
+                    survivors.add(new Survivor(node, info));
+                }
+            });
+            List<String> silentMembers = group.members().stream()
+                    .filter(node ->
+                            !survey.hasReplied(node) && context.getNodeNames().contains(node))
+                    .toList();
+            if (survivors.isEmpty() && !silentMembers.isEmpty()) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "no reachable node has data of namespace " + group.namespace() + ", but " + silentMembers
+                                + " may; restart one of them, or remove them all to continue with an empty namespace");
+            }
+            return survivors.stream()
+                    .max(Comparator.comparingLong(
+                                    (Survivor survivor) -> survivor.info().getRevision())
+                            .thenComparingInt(survivor -> survivor.info().getLifecycleValue())
+                            .thenComparingLong(survivor -> survivor.info().getKeyCount()));
+        });
+    }
+
+    /** Copies the keys, then checks that they are one consistent state and still the latest one. */
+    private CompletableFuture<Empty> copySurvivor(
+            GroupDescriptor oldGroup, Optional<Survivor> survivor, Entry started) {
+        PendingGroup pending = started.record().getPending();
+        GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
+        return survivor.map(source -> copyKeys(source.node(), oldGroup.groupId(), ByteString.EMPTY, target))
+                .orElseGet(Futures::completeEmpty)
+                .thenCompose(_ -> findSurvivor(oldGroup))
+                .thenApply(latest -> {
+                    if (!latest.equals(survivor)) {
+                        throw new ControlException(
+                                FailureCode.UNAVAILABLE,
+                                "the replicas of namespace " + oldGroup.namespace() + " changed during the copy");
+                    }
+                    return Empty.getDefaultInstance();
+                });
+    }
+
+    private CompletableFuture<Empty> copyKeys(String source, long groupId, ByteString fromKey, GroupClient target) {
+        Call.Builder export = Call.newBuilder()
+                .setExportKeys(ExportKeys.newBuilder().setGroupId(groupId).setFromKey(fromKey));
+        return context.rpc().call(source, export, PAGE_TIMEOUT_MILLIS).thenCompose(reply -> {
+            List<KeyValue> page = reply.getKeys().getKeyValuesList();
+            if (page.isEmpty()) {
+                return Futures.completeEmpty();
+            }
+            return target.write(
+                            Command.newBuilder().setImportKeys(reply.getKeys()),
+                            context.scheduler().computeDeadline(PAGE_TIMEOUT_MILLIS))
+                    .thenCompose(_ -> copyKeys(source, groupId, CatalogStore.getNextKey(page), target));
+        });
+    }
+}

@@ -1,0 +1,83 @@
+package io.viewstamp.server.control;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.LocalReplica;
+import io.viewstamp.management.ReplicaController;
+import io.viewstamp.management.StartMode;
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.server.DataPlane;
+import io.viewstamp.server.DataPlane.HostedReplica;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Presents the node's Viewstamped Replication replicas to the protocol-agnostic manager. */
+final class ReplicaAdapter implements ReplicaController {
+    private final DataPlane dataPlane;
+
+    ReplicaAdapter(DataPlane dataPlane) {
+        this.dataPlane = dataPlane;
+    }
+
+    static LocalReplica toLocalReplica(HostedReplica replica) {
+        ReplicaReport report = replica.report();
+        Configuration configuration = report.configuration();
+        LocalReplica.Phase phase = switch (report.status()) {
+            case NORMAL -> LocalReplica.Phase.NORMAL;
+            case VIEW_CHANGE, RECOVERING, TRANSITIONING, RETIRING -> LocalReplica.Phase.CHANGING;
+            case LEARNER -> LocalReplica.Phase.LEARNER;
+            case RETIRED -> LocalReplica.Phase.RETIRED;
+        };
+        return new LocalReplica(
+                replica.groupId(),
+                configuration.epoch(),
+                configuration.members(),
+                configuration.previousMembers(),
+                Descriptors.encodeConfiguration(configuration),
+                phase,
+                report.view(),
+                report.primary(),
+                report.serving(),
+                report.caughtUpBackups(),
+                replica.info().getStoredBytes());
+    }
+
+    @Override
+    public void startReplica(GroupDescriptor descriptor, StartMode mode) {
+        Configuration configuration = Descriptors.decodeConfiguration(descriptor.protocolBytes());
+        switch (mode) {
+            case RECOVERY -> dataPlane.startRecoveringReplica(descriptor.groupId(), configuration);
+            case RECONFIGURATION -> dataPlane.startLearner(descriptor.groupId(), configuration);
+            case STARTUP ->
+                throw new IllegalArgumentException("mode=STARTUP for groupId=" + descriptor.groupId()
+                        + " needs a creation request, not a descriptor");
+        }
+    }
+
+    @Override
+    public void announceDescriptor(GroupDescriptor descriptor) {
+        dataPlane.announceConfiguration(
+                descriptor.groupId(), Descriptors.decodeConfiguration(descriptor.protocolBytes()));
+    }
+
+    @Override
+    public void stopReplica(long groupId) {
+        dataPlane.deleteGroup(groupId);
+    }
+
+    @Override
+    public void requestReconfiguration(long groupId, long expectedEpoch, List<String> members) {
+        dataPlane.requestReconfiguration(groupId, expectedEpoch, members);
+    }
+
+    @Override
+    public void transferPrimary(long groupId, String node) {
+        dataPlane.transferPrimary(groupId, node);
+    }
+
+    @Override
+    public void collectReports(Consumer<List<LocalReplica>> callback) {
+        dataPlane.collectReports(replicas -> callback.accept(
+                replicas.stream().map(ReplicaAdapter::toLocalReplica).toList()));
+    }
+}

@@ -1,0 +1,134 @@
+package io.viewstamp.server.control;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Manager;
+import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceList;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.server.control.ControlProto.ReplicaState;
+import io.viewstamp.server.control.ControlProto.Survey;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers status and list requests, without the catalog. */
+final class StatusReporter {
+    private final ControlContext context;
+
+    StatusReporter(ControlContext context) {
+        this.context = context;
+    }
+
+    NamespaceList listNamespaces() {
+        context.requireCatalog();
+        NamespaceList.Builder list = NamespaceList.newBuilder();
+        getGroups().stream()
+                .filter(group -> !group.isCatalog())
+                .forEach(group -> list.addNamespaces(Descriptors.createRoute(context.manager(), group)));
+        return list.build();
+    }
+
+    /** @param selected the only namespace to report, or null for all */
+    CompletableFuture<ClusterStatus> getStatus(@Nullable GroupDescriptor selected, boolean localOnly) {
+        GroupDescriptor catalog = context.findCatalog();
+        List<GroupDescriptor> groups = selected == null
+                ? getGroups()
+                : Stream.of(selected, catalog)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList();
+        if (localOnly) {
+            return ClusterSurvey.collect(context, List.of(context.identity().name()), Survey.newBuilder())
+                    .thenApply(survey -> describeCluster(groups, survey, group -> describeFromGossip(group, survey)));
+        }
+        List<Long> groupIds = selected == null
+                ? List.of()
+                : groups.stream().map(GroupDescriptor::groupId).toList();
+        return ClusterSurvey.collect(context, groupIds)
+                .thenApply(survey ->
+                        describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));
+    }
+
+    /** Returns the current group of each name, ordered by name. */
+    private List<GroupDescriptor> getGroups() {
+        NavigableMap<String, GroupDescriptor> groupsByName = new TreeMap<>();
+        context.manager().getDescriptors().forEach(group -> groupsByName.put(group.namespace(), group));
+        return List.copyOf(groupsByName.values());
+    }
+
+    private ClusterStatus describeCluster(
+            List<GroupDescriptor> groups,
+            ClusterSurvey survey,
+            Function<GroupDescriptor, NamespaceStatus> describeGroup) {
+        Manager manager = context.manager();
+        ClusterStatus.Builder status = ClusterStatus.newBuilder()
+                .setClusterId(manager.getClusterId())
+                .setReportingNode(context.identity().name())
+                .setBalancerPaused(manager.isBalancerPaused());
+        manager.getMembers().forEach(member -> status.addNodes(describeNode(member, survey)));
+        for (GroupDescriptor group : groups) {
+            if (group.isCatalog()) {
+                status.setCatalog(describeGroup.apply(group));
+            } else {
+                status.addNamespaces(describeGroup.apply(group));
+            }
+        }
+        return status.build();
+    }
+
+    /** Reports the hinted primary, and no status of other nodes' replicas. */
+    private NamespaceStatus describeFromGossip(GroupDescriptor group, ClusterSurvey localSurvey) {
+        Route route = Descriptors.createRoute(context.manager(), group);
+        NamespaceStatus.Builder status = new GroupHealth(context, group, localSurvey).describe().toBuilder();
+        if (status.getPrimary().isEmpty()) {
+            status.clearWaitingFor().clearRemedy().setView(route.getView()).setPrimary(route.getPrimary());
+        }
+        status.getMembersBuilderList().stream()
+                .filter(member -> !localSurvey.hasReplied(member.getNode()))
+                .forEach(MemberStatus.Builder::clearStatus);
+        return status.build();
+    }
+
+    private NodeStatus.Builder describeNode(Member member, ClusterSurvey survey) {
+        NodeStatus.Builder status = NodeStatus.newBuilder()
+                .setName(member.name())
+                .setAddress(member.address())
+                .setZone(member.zone())
+                .setState(describeState(member))
+                .setReplicaCount(member.replicaCount())
+                .setPrimaryCount(member.primaryCount());
+        for (ReplicaState replica : survey.getRunningReplicas(member.name())) {
+            GroupDescriptor group = context.manager().findDescriptor(replica.getGroupId());
+            if (group != null
+                    && (group.deleted()
+                            || (replica.getEpoch() <= group.epoch()
+                                    && !group.members().contains(member.name())))) {
+                status.addStaleGroupIds(replica.getGroupId());
+            }
+        }
+        return status;
+    }
+
+    private String describeState(Member member) {
+        if (member.intent() == NodeIntent.REMOVED) {
+            return "removed";
+        }
+        if (member.state() == Member.State.DEAD) {
+            return "dead";
+        }
+        if (member.state() == Member.State.SUSPECT || !context.manager().isReachable(member.name())) {
+            return "suspect";
+        }
+        return member.intent() == NodeIntent.DRAINING ? "draining" : "alive";
+    }
+}
