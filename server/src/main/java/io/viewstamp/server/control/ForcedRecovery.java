@@ -34,6 +34,9 @@ final class ForcedRecovery {
 
     private static final long PAGE_TIMEOUT_MILLIS = 10_000;
 
+    /** Keeps new revisions above the lost ones even if the wall clock is behind the old group's revisions. */
+    private static final long LOST_REVISION_MARGIN = 1_000_000;
+
     private final ControlContext context;
     private final NamespaceLifecycle lifecycle;
     private final GroupStarter starter;
@@ -100,7 +103,7 @@ final class ForcedRecovery {
                                         info.getRevision());
                                 return lifecycle.commitActive(
                                         filled,
-                                        lifecycle.computeStartRevision(filled, info.getRevision()),
+                                        lifecycle.computeStartRevision(filled, info.getRevision() + LOST_REVISION_MARGIN),
                                         grantDelayMillis);
                             });
                 });
