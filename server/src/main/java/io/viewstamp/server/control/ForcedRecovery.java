@@ -103,7 +103,8 @@ final class ForcedRecovery {
                                         info.getRevision());
                                 return lifecycle.commitActive(
                                         filled,
-                                        lifecycle.computeStartRevision(filled, info.getRevision() + LOST_REVISION_MARGIN),
+                                        lifecycle.computeStartRevision(
+                                                filled, info.getRevision() + LOST_REVISION_MARGIN),
                                         grantDelayMillis);
                             });
                 });
