@@ -1,0 +1,24 @@
+# What happens after a leadership deadline passes
+
+## Problem
+
+A session survives an outage longer than its TTL, and the cluster then still counts its grants. The application,
+however, was told at its deadline that it no longer leads. No measurement decides this; it is a matter of semantics.
+
+## Options
+
+| Option | Consequence |
+|---|---|
+| Revive the grant when a renewal succeeds | Safe for the cluster, but `isLeader()` goes from false to true. An application that stopped for good holds the election forever, and writes from before the loss are not fenced. |
+| Close the session | Ephemeral keys and queued candidacies are lost although the cluster had kept them. |
+| **The loss is final, and the client resigns the token** | The session lives. An election passes to the next candidate; a shard is granted again with a greater token, usually to the same worker, which is now the least loaded. |
+
+The first thread that sees the deadline passed records the loss, so a renewal that races with `isLeader()` cannot undo it.
+
+## Stale grants
+
+A grant can arrive late on the stream, or as the stored result of a retried campaign. A session's candidacies in one
+election therefore run strictly one after another: a campaign is sent only once the previous resignation is
+acknowledged. Relying on write order alone was the first design. It fails when the client-table entry is evicted: the
+resignation is then issued again after the new campaign, and ends a grant that the application holds. For the same
+reason an evicted client id is unregistered before the next one is used.
