@@ -24,7 +24,11 @@ public interface ViewstampClient extends AutoCloseable {
 
     @Override
     default void close() {
-        Blocking.call(this::closeAsync);
+        try {
+            Blocking.call(this::closeAsync);
+        } catch (OutcomeUnknownException e) {
+            // The wait was interrupted. The interrupt status is set, and closing continues in the background.
+        }
     }
 
     /** Stops leading and drops all connections without informing the cluster. Sessions expire after their TTL. */

@@ -92,6 +92,17 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void halfOpenConnectionIsReplacedEvenIfEveryCallTimesOutFirst() {
+        readFrom(a);
+        a.links.clear();
+        for (int index = 0; index < 4; index++) {
+            lastRead = namespace.withTimeout(Duration.ofSeconds(1)).getAsync("key");
+            loop.advanceMillis(index < 3 ? 1000 : 600);
+        }
+        answerRead(a);
+    }
+
+    @Test
     void slowPrimaryGetsNoDuplicateRequest() {
         startRead();
         loop.advanceMillis(3000);

@@ -49,10 +49,13 @@ final class NodeConnection {
     /** False for a connection that served only look-ups; such a connection is closed when idle. */
     private boolean retained;
 
+    /** True from a request until the next frame, also if that request times out meanwhile. */
+    private boolean awaitingFrame;
+
     private int failureCount;
     private long reconnectNanos;
 
-    /** The last frame received, or the first request after a period without open requests. */
+    /** The last frame received, or the first request after an idle period. */
     private long lastActivityNanos;
 
     /** When the connection fails unless a frame arrives; set during a handshake or a ping. */
@@ -107,10 +110,11 @@ final class NodeConnection {
 
     /** Sends {@code request} under a new id, which stays open until {@link #releaseRequest}. */
     long sendRequest(Request.Builder request, RequestTable.Receiver receiver, long nowNanos) {
-        if (requests.size() == 0) {
+        if (isIdle()) {
             lastActivityNanos = nowNanos;
             core.wakeAt(nowNanos + PING_AFTER_NANOS);
         }
+        awaitingFrame = true;
         long id = requests.add(receiver);
         sendMessage(request.setId(id).build());
         return id;
@@ -136,7 +140,7 @@ final class NodeConnection {
             if (isDue(replyDeadlineNanos, nowNanos)) {
                 failUnavailable(ready ? "no response to ping" : "no response to the handshake");
             }
-        } else if (requests.size() > 0) {
+        } else if (!isIdle()) {
             if (isDue(lastActivityNanos + PING_AFTER_NANOS, nowNanos)) {
                 sendPing(nowNanos);
             }
@@ -151,11 +155,16 @@ final class NodeConnection {
             connection = null;
         }
         generation++;
+        awaitingFrame = false;
         ready = false;
         retained = false;
         connectRequested = false;
         replyDeadlineNanos = NEVER;
         requests.clear();
+    }
+
+    private boolean isIdle() {
+        return requests.size() == 0 && !awaitingFrame;
     }
 
     /** Returns true if {@code timeNanos} has been reached, and otherwise requests a wake-up for it. */
@@ -210,6 +219,7 @@ final class NodeConnection {
         long nowNanos = core.getNowNanos();
         lastActivityNanos = nowNanos;
         suspected = false;
+        awaitingFrame = false;
         if (replyDeadlineNanos != NEVER) {
             replyDeadlineNanos = NEVER;
             core.wakeAt(nowNanos + PING_AFTER_NANOS);
