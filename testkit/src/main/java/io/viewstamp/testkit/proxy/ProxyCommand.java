@@ -1,10 +1,12 @@
 package io.viewstamp.testkit.proxy;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
 /** An instruction from {@link FaultProxy} to a proxy process. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({@JsonSubTypes.Type(ProxyCommand.Listen.class), @JsonSubTypes.Type(ProxyCommand.SetFault.class)})
 sealed interface ProxyCommand {
     /** Forwards a loopback port to a node. Connections that do not come from a peer belong to clientLabel. */
     record Listen(String node, int port, int backendPort, String clientLabel) implements ProxyCommand {}

@@ -1,0 +1,47 @@
+package io.viewstamp.cli.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FormatsTest {
+    @ParameterizedTest
+    @CsvSource({"500ms,500", "10s,10000", "1.5s,1500", ".5S,500", "1m30s,90000", "1h 1min,3660000", "2 days,172800000"})
+    void parsesDurations(String text, long expectedMillis) {
+        assertThat(Durations.parse(text)).isEqualTo(Duration.ofMillis(expectedMillis));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "10", "s", "-1s", "0s", "1x", "1s5", "25d", "99999999999999999999h"})
+    void refusesInvalidDurations(String text) {
+        assertThatThrownBy(() -> Durations.parse(text)).hasMessageContaining("'" + text + "'");
+    }
+
+    @Test
+    void parsesAddresses() {
+        assertThat(Address.parse("node-1.example:80")).isEqualTo(new Address("node-1.example", 80));
+        assertThat(Address.parse("[::1]:7401")).isEqualTo(new Address("[::1]", 7401));
+        assertThatThrownBy(() -> Address.parse("::1:7401")).hasMessageContaining("HOST:PORT");
+    }
+
+    @Test
+    void escapesControlCharactersAndInvalidText() {
+        assertThat(Text.escape(ByteString.copyFromUtf8("é\t\n\\n\033[0m"))).isEqualTo("é\\t\\n\\\\n\\x1b[0m");
+        assertThat(Text.escape(ByteString.fromHex("61ff00"))).isEqualTo("a\\xff\\x00");
+    }
+
+    @Test
+    void alignsTableColumns() {
+        Table table = new Table("A", "B");
+        table.addRow("long", "");
+        table.addRow("%s", 1);
+
+        assertThat(table).hasToString("A     B\nlong  -\n%s    1");
+    }
+}
