@@ -11,13 +11,21 @@ import org.jspecify.annotations.Nullable;
 final class KeyTree {
     private static final int NODE_CAPACITY = 64;
     private static final int MERGED_NODE_MAX_SIZE = NODE_CAPACITY * 3 / 4;
+    private static final int MAX_PREFIX_BYTES = 256;
     private static final Node[] NO_CHILDREN = {};
+    private static final byte[] NO_BYTES = {};
 
     private static final class Node {
         final long generation;
 
         /** In an inner node, element i is a lower bound of child i; searches ignore element 0. */
         final byte[][] records;
+
+        /** A common prefix of the keys of all {@link #records}. */
+        byte[] prefix = NO_BYTES;
+
+        /** Of each key, the 8 bytes after the prefix. A search reads a record, a likely cache miss, only on a tie. */
+        final long[] heads = new long[NODE_CAPACITY];
 
         final Node[] children;
         int size;
@@ -37,11 +45,19 @@ final class KeyTree {
 
         /** Returns the index of {@code key}, or the complement of its insertion index. */
         int search(byte[] key, int fromIndex) {
+            int prefixOrder =
+                    Arrays.compareUnsigned(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
+            if (prefixOrder != 0) {
+                return prefixOrder < 0 ? ~fromIndex : ~size;
+            }
+            long head = readHead(key, prefix.length, key.length);
             int low = fromIndex;
             int high = size - 1;
             while (low <= high) {
                 int middle = (low + high) >>> 1;
-                int order = Records.compareToKey(records[middle], key);
+                int order = heads[middle] == head
+                        ? Records.compareToKey(records[middle], key)
+                        : Long.compareUnsigned(heads[middle], head);
                 if (order == 0) {
                     return middle;
                 } else if (order < 0) {
@@ -53,6 +69,33 @@ final class KeyTree {
             return ~low;
         }
 
+        /** Pads with zero bytes, so that a lower head implies a lower key. */
+        private static long readHead(byte[] bytes, int offset, int endOffset) {
+            long head = 0;
+            for (int index = offset; index < offset + Long.BYTES; index++) {
+                head = (head << Byte.SIZE) | (index < endOffset ? Byte.toUnsignedInt(bytes[index]) : 0);
+            }
+            return head;
+        }
+
+        private void updateHead(int index) {
+            heads[index] =
+                    readHead(records[index], Records.HEADER_BYTES + prefix.length, Records.getKeyEnd(records[index]));
+        }
+
+        /** Chooses the longest prefix for a node that is not empty. */
+        void rebuildHeads() {
+            byte[] firstKey = Records.copyKey(records[0]);
+            int prefixLength = Math.min(firstKey.length, MAX_PREFIX_BYTES);
+            for (int index = 1; index < size; index++) {
+                prefixLength = Math.min(prefixLength, Records.countCommonBytes(records[index], firstKey));
+            }
+            prefix = Arrays.copyOf(firstKey, prefixLength);
+            for (int index = 0; index < size; index++) {
+                updateHead(index);
+            }
+        }
+
         /** Returns the index of the child that covers {@code key}, or of the first record at or above it. */
         int findIndex(byte[] key) {
             int firstIndex = isLeaf() ? 0 : 1;
@@ -62,15 +105,22 @@ final class KeyTree {
 
         void insertSlot(int index, byte[] record) {
             System.arraycopy(records, index, records, index + 1, size - index);
+            System.arraycopy(heads, index, heads, index + 1, size - index);
             if (!isLeaf()) {
                 System.arraycopy(children, index, children, index + 1, size - index);
             }
             records[index] = record;
             size++;
+            if (size == 1 || Records.countCommonBytes(record, prefix) < prefix.length) {
+                rebuildHeads();
+            } else {
+                updateHead(index);
+            }
         }
 
         void removeSlot(int index) {
             System.arraycopy(records, index + 1, records, index, size - index - 1);
+            System.arraycopy(heads, index + 1, heads, index, size - index - 1);
             if (!isLeaf()) {
                 System.arraycopy(children, index + 1, children, index, size - index - 1);
             }
@@ -85,6 +135,7 @@ final class KeyTree {
             size = newSize;
         }
 
+        /** Leaves the heads to the caller. */
         void appendSlots(Node source, int fromIndex) {
             int count = source.size - fromIndex;
             System.arraycopy(source.records, fromIndex, records, size, count);
@@ -169,6 +220,8 @@ final class KeyTree {
         right.appendSlots(left, NODE_CAPACITY / 2);
         left.truncate(NODE_CAPACITY / 2);
         left.recordCount -= right.recordCount;
+        left.rebuildHeads();
+        right.rebuildHeads();
         // A separator is a copy of the key, so that it does not keep a replaced value reachable.
         parent.insertSlot(index + 1, Records.encodeTombstone(right.records[0], 0));
         parent.children[index + 1] = right;
@@ -216,6 +269,7 @@ final class KeyTree {
         if (!left.isLeaf()) {
             left.records[boundaryIndex] = parent.records[leftIndex + 1];
         }
+        left.rebuildHeads();
         parent.removeSlot(leftIndex + 1);
         return true;
     }
@@ -233,6 +287,8 @@ final class KeyTree {
         }
         Node copy = new Node(generation, node.isLeaf());
         copy.appendSlots(node, 0);
+        copy.prefix = node.prefix;
+        System.arraycopy(node.heads, 0, copy.heads, 0, node.size);
         return copy;
     }
 

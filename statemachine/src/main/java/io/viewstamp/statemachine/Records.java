@@ -90,6 +90,12 @@ final class Records {
         return Arrays.compareUnsigned(record, HEADER_BYTES, getKeyEnd(record), key, 0, key.length);
     }
 
+    /** Returns the length of the common prefix of the record's key and {@code key}. */
+    static int countCommonBytes(byte[] record, byte[] key) {
+        int index = Arrays.mismatch(record, HEADER_BYTES, getKeyEnd(record), key, 0, key.length);
+        return index < 0 ? key.length : index;
+    }
+
     static int compareKeys(byte[] left, byte[] right) {
         return Arrays.compareUnsigned(left, HEADER_BYTES, getKeyEnd(left), right, HEADER_BYTES, getKeyEnd(right));
     }

@@ -1,0 +1,72 @@
+package io.viewstamp.statemachine;
+
+import static io.viewstamp.statemachine.Requests.closeSession;
+import static io.viewstamp.statemachine.Requests.compact;
+import static io.viewstamp.statemachine.Requests.delete;
+import static io.viewstamp.statemachine.Requests.put;
+import static io.viewstamp.statemachine.Requests.putEphemeral;
+import static io.viewstamp.statemachine.Requests.registerClient;
+import static io.viewstamp.statemachine.Requests.writeNumbered;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewstamp.protocol.Command;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTest {
+    private final TestGroup group = TestGroup.createActive();
+
+    @Test
+    void snapshotIsUnaffectedByConcurrentWrites() throws IOException {
+        Random random = new Random(1);
+        long clientId = group.execute(registerClient()).getClientId();
+        long sessionId = group.openSession(60_000);
+        long number = 0;
+        for (int round = 0; round < 5; round++) {
+            byte[] expected = TestGroup.serializeSnapshot(group.backup.takeSnapshot());
+            Snapshot snapshot = group.primary.takeSnapshot();
+            CompletableFuture<byte[]> concurrent =
+                    CompletableFuture.supplyAsync(() -> TestGroup.serializeSnapshot(snapshot));
+            for (int index = 0; index < 5000; index++) {
+                String key = "k" + random.nextInt(20_000);
+                Command.Builder command = index % 50 == 0
+                        ? delete(key, key + "z")
+                        : putEphemeral(key, "v" + index, index % 3 == 0 ? sessionId : 0);
+                assertThat(group.call(writeNumbered(clientId, ++number, Math.max(1, number - 10), command))
+                                .hasWrite())
+                        .isTrue();
+            }
+            group.execute(compact(group.getRevision() - 1000));
+            assertThat(concurrent.join()).isEqualTo(expected);
+            assertThat(TestGroup.serializeSnapshot(snapshot)).isEqualTo(expected);
+            group.restoreBackup();
+        }
+        group.execute(closeSession(sessionId));
+        group.restoreBackup();
+    }
+
+    @Test
+    void truncatedSnapshotIsRefused() {
+        group.execute(put("k", "v"));
+        byte[] snapshot = TestGroup.serializeSnapshot(group.primary.takeSnapshot());
+        for (int length = 0; length < snapshot.length; length++) {
+            InputStream input = new ByteArrayInputStream(snapshot, 0, length);
+            assertThatThrownBy(() -> NamespaceService.restore(group, input)).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void unknownFormatVersionsAreRefused() {
+        byte[] snapshot = TestGroup.serializeSnapshot(group.primary.takeSnapshot());
+        snapshot[4] = 9;
+        assertThatThrownBy(() -> NamespaceService.restore(group, new ByteArrayInputStream(snapshot)))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("version=9");
+        assertThatThrownBy(() -> group.backup.apply(2, new byte[] {9})).hasMessageContaining("version=9");
+    }
+}

@@ -1,0 +1,49 @@
+package io.viewstamp.statemachine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Event;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A connection with one request or stream, which records its responses. */
+final class TestCaller implements Caller {
+    final List<Response> responses = new ArrayList<>();
+
+    /** The caller is writable while it has received fewer responses than this. */
+    int responseLimit = Integer.MAX_VALUE;
+
+    boolean isNode = true;
+
+    @Override
+    public void send(Response response) {
+        responses.add(response);
+    }
+
+    @Override
+    public boolean isWritable() {
+        return responses.size() < responseLimit;
+    }
+
+    @Override
+    public boolean isNode() {
+        return isNode;
+    }
+
+    Response getOnlyResponse() {
+        assertThat(responses).hasSize(1);
+        return responses.getFirst();
+    }
+
+    FailureCode getFailureCode() {
+        return responses.getLast().getFailure().getCode();
+    }
+
+    List<Event> getEvents() {
+        return responses.stream()
+                .flatMap(response -> response.getWatch().getEventsList().stream())
+                .toList();
+    }
+}

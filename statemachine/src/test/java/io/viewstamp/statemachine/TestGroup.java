@@ -1,0 +1,221 @@
+package io.viewstamp.statemachine;
+
+import static io.viewstamp.statemachine.Requests.activate;
+import static io.viewstamp.statemachine.Requests.renewSession;
+import static io.viewstamp.statemachine.Requests.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.GetLeaderRequest;
+import io.viewstamp.protocol.GetSessionRequest;
+import io.viewstamp.protocol.GetShardSetRequest;
+import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.ShardSetInfo;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/** Two replicas on one log, with a manual clock. The test decides when entries commit and confirmations arrive. */
+final class TestGroup implements ServiceContext {
+    static final long REQUEST_ID = 7;
+    static final long TICK_MILLIS = 20;
+
+    private final NamespaceOptions options;
+    private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
+    NamespaceService primary;
+    NamespaceService backup;
+    long commitNumber;
+    long confirmationCount;
+    long nowMillis = -123_456;
+    boolean isLogFull;
+
+    TestGroup(NamespaceOptions options) {
+        this.options = options;
+        primary = NamespaceService.create(this, options);
+        // The backup's own options must have no influence on its state.
+        backup = NamespaceService.create(this);
+        primary.startServing();
+    }
+
+    static TestGroup createActive() {
+        return createActive(NamespaceOptions.DEFAULT, 0);
+    }
+
+    static TestGroup createActive(NamespaceOptions options, long quotaBytes) {
+        TestGroup group = new TestGroup(options);
+        group.execute(activate(1, 0, quotaBytes));
+        return group;
+    }
+
+    @Override
+    public long getNanoTime() {
+        return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+    }
+
+    @Override
+    public long submit(byte[] command) {
+        if (isLogFull) {
+            return REJECTED;
+        }
+        uncommitted.add(command);
+        return commitNumber + uncommitted.size();
+    }
+
+    @Override
+    public void confirmPrimary(Runnable action) {
+        confirmationCount++;
+        confirmations.add(action);
+    }
+
+    @Override
+    public Route getRoute() {
+        return Route.newBuilder().setPrimary("successor").build();
+    }
+
+    int getUncommittedCount() {
+        return uncommitted.size();
+    }
+
+    void commitEntries() {
+        while (!uncommitted.isEmpty()) {
+            byte[] command = uncommitted.remove();
+            primary.apply(++commitNumber, command);
+            backup.apply(commitNumber, command);
+        }
+    }
+
+    void runConfirmations() {
+        while (!confirmations.isEmpty()) {
+            confirmations.remove().run();
+        }
+    }
+
+    void runUntilIdle() {
+        runConfirmations();
+        commitEntries();
+    }
+
+    /** Hands a request to the primary; neither commits nor confirms. */
+    TestCaller send(Request.Builder request) {
+        return send(request, new TestCaller());
+    }
+
+    TestCaller send(Request.Builder request, TestCaller caller) {
+        primary.handle(request.setId(REQUEST_ID).build(), caller);
+        return caller;
+    }
+
+    TestCaller openStream(Request.Builder request) {
+        TestCaller caller = send(request);
+        runUntilIdle();
+        return caller;
+    }
+
+    Response call(Request.Builder request) {
+        Response response = openStream(request).getOnlyResponse();
+        assertThat(response.getId()).isEqualTo(REQUEST_ID);
+        return response;
+    }
+
+    FailureCode getFailureCode(Request.Builder request) {
+        return call(request).getFailure().getCode();
+    }
+
+    FailureCode getFailureCode(Command.Builder command) {
+        return getFailureCode(write(command));
+    }
+
+    CommandResult execute(Command.Builder command) {
+        Response response = call(write(command));
+        assertThat(response.hasWrite()).as("%s", response).isTrue();
+        return response.getWrite();
+    }
+
+    long openSession(long ttlMillis) {
+        return execute(Command.newBuilder()
+                        .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis)))
+                .getSession()
+                .getSessionId();
+    }
+
+    boolean tryRenew(long sessionId) {
+        return call(renewSession(sessionId)).getRenewSessions().getTtlMillis(0) > 0;
+    }
+
+    boolean hasSession(long sessionId) {
+        return call(Request.newBuilder()
+                        .setGetSession(GetSessionRequest.newBuilder().setSessionId(sessionId)))
+                .hasGetSession();
+    }
+
+    LeaderInfo getLeader(String election) {
+        return call(Request.newBuilder()
+                        .setGetLeader(GetLeaderRequest.newBuilder().setElection(election)))
+                .getLeader();
+    }
+
+    ShardSetInfo getShardSet(String name) {
+        return call(Request.newBuilder()
+                        .setGetShardSet(GetShardSetRequest.newBuilder().setShardSet(name)))
+                .getGetShardSet();
+    }
+
+    long getRevision() {
+        return primary.getInfo().getRevision();
+    }
+
+    void advanceTime(long durationMillis) {
+        runTicks(durationMillis, this::runUntilIdle);
+    }
+
+    void runTicks(long durationMillis, Runnable afterTick) {
+        for (long remainingMillis = durationMillis; remainingMillis > 0; remainingMillis -= TICK_MILLIS) {
+            nowMillis += Math.min(remainingMillis, TICK_MILLIS);
+            primary.tick();
+            afterTick.run();
+        }
+    }
+
+    /** Makes the backup the primary after {@code outageMillis}; uncommitted entries commit or are lost. */
+    void changeView(boolean keepUncommitted, long outageMillis) {
+        primary.stopServing();
+        confirmations.clear();
+        if (!keepUncommitted) {
+            uncommitted.clear();
+        }
+        commitEntries();
+        nowMillis += outageMillis;
+        NamespaceService formerPrimary = primary;
+        primary = backup;
+        backup = formerPrimary;
+        primary.startServing();
+    }
+
+    /** Checks that the replicas are equal, and replaces the backup with one restored from the primary's snapshot. */
+    void restoreBackup() throws IOException {
+        byte[] snapshot = serializeSnapshot(primary.takeSnapshot());
+        assertThat(serializeSnapshot(backup.takeSnapshot())).isEqualTo(snapshot);
+        backup = NamespaceService.restore(this, new ByteArrayInputStream(snapshot), options);
+        assertThat(backup.getInfo()).isEqualTo(primary.getInfo());
+    }
+
+    static byte[] serializeSnapshot(Snapshot snapshot) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            snapshot.writeTo(output);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,109 @@
+package io.viewstamp.statemachine;
+
+import static io.viewstamp.statemachine.Requests.compact;
+import static io.viewstamp.statemachine.Requests.executeAll;
+import static io.viewstamp.statemachine.Requests.put;
+import static io.viewstamp.statemachine.Requests.watch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.Event;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import org.junit.jupiter.api.Test;
+
+class WatchTest {
+    private final TestGroup group = TestGroup.createActive(new NamespaceOptions(1 << 20, 300_000, 10, 10_000, 1000), 0);
+
+    private void writeRevisions(int count) {
+        for (int index = 0; index < count; index++) {
+            group.execute(executeAll(put("a", "v".repeat(300)), put("b", "v".repeat(300)), put("c", "")));
+        }
+    }
+
+    private void resumeCaller(TestCaller caller) {
+        caller.responseLimit = Integer.MAX_VALUE;
+        group.primary.onCallerWritable(caller);
+    }
+
+    @Test
+    void blockedWatchReceivesNothingAndThenACompactionError() {
+        TestCaller caller = group.openStream(watch("a", "\0", 0));
+        caller.responseLimit = 2;
+        writeRevisions(10);
+        group.execute(compact(4));
+        assertThat(caller.responses).hasSize(2);
+        resumeCaller(caller);
+        assertThat(caller.getFailureCode()).isEqualTo(FailureCode.COMPACTED);
+        assertThat(caller.responses.getLast().getFailure().getCompactRevision()).isEqualTo(4);
+        assertThat(group.getFailureCode(watch("a", "", 3))).isEqualTo(FailureCode.COMPACTED);
+        assertThat(group.openStream(watch("a", "", 4)).getEvents()).hasSize(8);
+    }
+
+    @Test
+    void catchUpKeepsRevisionsWholeAndProgressBehindTheEvents() {
+        writeRevisions(20);
+        TestCaller caller = new TestCaller();
+        caller.responseLimit = 3;
+        group.send(watch("a", "\0", 1), caller);
+        group.send(Request.newBuilder().setRequestProgress(Empty.getDefaultInstance()), caller);
+        group.advanceTime(10_000);
+        writeRevisions(5);
+        assertThat(caller.responses).hasSize(3);
+        resumeCaller(caller);
+        long completeRevision = 0;
+        for (Response response : caller.responses) {
+            assertThat(response.getWatch().getEventsCount()).isIn(0, 3, 6);
+            for (Event event : response.getWatch().getEventsList()) {
+                assertThat(event.getKeyValue().getModRevision())
+                        .isBetween(completeRevision + 1, response.getWatch().getCompleteRevision());
+            }
+            completeRevision = response.getWatch().getCompleteRevision();
+        }
+        assertThat(caller.getEvents()).hasSize(75);
+        assertThat(caller.responses.getLast().getWatch().getEventsList()).isEmpty();
+        assertThat(completeRevision).isEqualTo(group.getRevision());
+    }
+
+    @Test
+    void silentWatchReportsProgressOnlyAfterAConfirmation() {
+        TestCaller caller = group.openStream(watch("silent", "", 0));
+        writeRevisions(5);
+        group.runTicks(10_000, () -> {});
+        assertThat(caller.responses).hasSize(1);
+        group.runConfirmations();
+        assertThat(caller.responses.getLast().getWatch().getCompleteRevision()).isEqualTo(6);
+    }
+
+    @Test
+    void primaryConfirmsItselfOnlyWhileStreamsExist() {
+        TestCaller caller = group.openStream(watch("a", "", 0));
+        group.confirmationCount = 0;
+        group.advanceTime(5000);
+        assertThat(group.confirmationCount).isEqualTo(5);
+        group.primary.onCallerClosed(caller);
+        group.advanceTime(5000);
+        assertThat(group.confirmationCount).isEqualTo(5);
+        writeRevisions(1);
+        assertThat(caller.getEvents()).isEmpty();
+    }
+
+    @Test
+    void streamCancelledBeforeItsConfirmationSendsNothing() {
+        TestCaller caller = group.send(watch("a", "", 0));
+        group.send(Request.newBuilder().setCancelStream(Empty.getDefaultInstance()), caller);
+        writeRevisions(2);
+        assertThat(caller.responses).isEmpty();
+    }
+
+    @Test
+    void equalWatchesShareOneResponse() {
+        TestCaller first = group.openStream(watch("a", "c", 0));
+        TestCaller second = group.openStream(watch("a", "c", 2));
+        writeRevisions(1);
+        assertThat(first.getEvents()).hasSize(2);
+        assertThat(first.responses.getLast().getWatch())
+                .isSameAs(second.responses.getLast().getWatch());
+    }
+}
