@@ -1,9 +1,127 @@
 package io.viewstamp.replication;
 
-/** The messages between the replicas of one group. */
-public interface Message {
+import java.util.List;
+
+/** The messages between the replicas of one group. Arrays are never modified after construction. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface Message {
     /** Returns true for state transfer payloads that must not delay other messages. */
     default boolean isBulk() {
         return false;
     }
+
+    /** A message with the sender's crash vector: the highest incarnation it knows of each member. */
+    sealed interface WithIncarnations extends Message {
+        long[] incarnations();
+    }
+
+    // Normal operation (section 4.1)
+
+    record Prepare(long firstOpNumber, List<byte[]> entries, long commitNumber) implements Message {}
+
+    /**
+     * Acknowledges the log up to {@code durableOpNumber}.
+     *
+     * @param resend asks the primary to continue after {@code receivedOpNumber}
+     */
+    record PrepareOk(long durableOpNumber, long receivedOpNumber, long commitNumber, boolean resend)
+            implements Message {}
+
+    /**
+     * Announces the commit number and asks for a {@link PrepareOk}.
+     *
+     * @param sentOpNumber the last entry sent to this backup, which reveals a lost Prepare
+     * @param baseOpNumber the primary's log holds only later entries
+     */
+    record Commit(long commitNumber, long sentOpNumber, long baseOpNumber) implements Message {}
+
+    record ConfirmView(long round) implements Message {}
+
+    record ConfirmViewOk(long round) implements Message {}
+
+    /** Asks the primary for a {@link Commit}, as a sign of life. */
+    record PingPrimary() implements Message {}
+
+    // View change (section 4.2)
+
+    /** The sender wants a later view, but has promised nothing. */
+    record SuspectPrimary(long commitNumber) implements Message {}
+
+    /** The sender has left every view below the envelope's. */
+    record StartViewChange() implements Message {}
+
+    record DoViewChange(LogPosition position, long[] incarnations) implements WithIncarnations {}
+
+    /**
+     * The recipient becomes normal once it holds the primary's log up to {@code opNumber}.
+     *
+     * @param entries a part of that log, which usually saves the state transfer
+     */
+    record StartView(long opNumber, long commitNumber, long firstOpNumber, List<byte[]> entries, long[] incarnations)
+            implements WithIncarnations {}
+
+    // Recovery (section 4.3)
+
+    /** A poll by a recovering member; it changes nothing. */
+    record RecoveryPoll(long nonce) implements Message {}
+
+    record RecoveryPollResponse(long nonce, RecoveryPhase phase, boolean stateLost, long[] incarnations)
+            implements WithIncarnations {}
+
+    /** Registers the envelope's incarnation. */
+    record Recovery(long nonce) implements Message {}
+
+    record RecoveryResponse(long nonce, long opNumber, long[] incarnations) implements WithIncarnations {}
+
+    /** Proposes the envelope's view for a view change among all members, recovering ones included. */
+    record StartGroupRecovery(long nonce, long[] incarnations) implements WithIncarnations {}
+
+    record DoGroupRecovery(long nonce, LogPosition position, boolean stateLost, long[] incarnations)
+            implements WithIncarnations {}
+
+    /** Rejects a message from an earlier incarnation. */
+    record Superseded(long[] incarnations) implements WithIncarnations {}
+
+    // State transfer (section 5.2)
+
+    record GetState(long transferId, long afterOpNumber, boolean committedOnly) implements Message {}
+
+    record NewState(long transferId, long firstOpNumber, List<byte[]> entries, long commitNumber) implements Message {
+        private static final int BULK_THRESHOLD_BYTES = 128 * 1024;
+
+        @Override
+        public boolean isBulk() {
+            return entries.stream().mapToLong(entry -> entry.length).sum() > BULK_THRESHOLD_BYTES;
+        }
+    }
+
+    /** Answers a {@link GetState} for entries that the sender's log no longer holds. */
+    record CheckpointOffer(long transferId, long opNumber, long sizeBytes) implements Message {}
+
+    record GetCheckpointChunk(long opNumber, long offset) implements Message {}
+
+    /** Empty {@code bytes} mean that the sender no longer has the checkpoint. */
+    record CheckpointChunk(long opNumber, long offset, byte[] bytes, int checksum) implements Message {
+        @Override
+        public boolean isBulk() {
+            return bytes.length > 0;
+        }
+    }
+
+    // Reconfiguration (section 7)
+
+    /** The learner durably holds the committed log up to {@code commitNumber}. */
+    record LearnerProgress(long commitNumber) implements Message {}
+
+    /** {@code requested} is false if no pending reconfiguration needs the learner. */
+    record LearnerTarget(long commitNumber, boolean requested) implements Message {}
+
+    /** Announces a committed configuration. */
+    record StartEpoch(Configuration configuration) implements Message {}
+
+    /** Answers a message from a later epoch; like any message from an earlier epoch, it yields a StartEpoch. */
+    record GetEpoch() implements Message {}
+
+    /** The sender durably holds the state at the start of the envelope's epoch. */
+    record EpochStarted() implements Message {}
 }

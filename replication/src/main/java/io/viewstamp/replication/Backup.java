@@ -1,0 +1,169 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.Commit;
+import io.viewstamp.replication.Message.ConfirmView;
+import io.viewstamp.replication.Message.ConfirmViewOk;
+import io.viewstamp.replication.Message.PingPrimary;
+import io.viewstamp.replication.Message.Prepare;
+import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.StartView;
+import io.viewstamp.replication.Message.SuspectPrimary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Normal operation on a backup (section 4.1). Its log is a prefix of the primary's and never shrinks. */
+final class Backup implements Role {
+    private static final long NONE = -1;
+
+    private final ReplicaContext context;
+    private final ReplicaState state;
+    private final String primary;
+    private final Suspicions suspicions;
+    private final RetryTimer pingTimer;
+    private @Nullable StateTransfer transfer;
+    private long acknowledgedOpNumber;
+    private long lastHeardMillis;
+    private long pingStartMillis = NONE;
+    private boolean pingTimedOut;
+
+    /** The op-number for which a gap was last reported; the remaining Prepares in flight do not report it again. */
+    private long gapOpNumber = NONE;
+
+    Backup(ReplicaContext context) {
+        this.context = context;
+        state = context.state;
+        primary = context.getPrimary();
+        suspicions = new Suspicions(context);
+        pingTimer = new RetryTimer(context.clock);
+        lastHeardMillis = context.clock.getMillis();
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        return ReplicaStatus.NORMAL;
+    }
+
+    @Override
+    public void start() {
+        acknowledge(true);
+    }
+
+    @Override
+    public void onMessage(String sender, Envelope envelope) {
+        if (envelope.message() instanceof SuspectPrimary suspicion) {
+            suspicions.add(sender, suspicion);
+            pingPrimary();
+            suspicions.update(isSuspecting());
+        } else if (sender.equals(primary)) {
+            onPrimaryMessage(envelope.message());
+        }
+    }
+
+    private void onPrimaryMessage(Message message) {
+        switch (message) {
+            case ConfirmView request -> context.send(primary, new ConfirmViewOk(request.round()));
+            case Prepare prepare -> onPrepare(prepare);
+            case Commit commit -> onCommit(commit);
+            // A view's log is installed once. A late StartView would drop acknowledged entries.
+            case StartView _ -> acknowledge(true);
+            default -> {
+                if (transfer != null) {
+                    transfer.onMessage(primary, message);
+                    finishTransferIfComplete(transfer);
+                }
+                return;
+            }
+        }
+        lastHeardMillis = context.clock.getMillis();
+        pingStartMillis = NONE;
+        pingTimedOut = false;
+    }
+
+    private void onPrepare(Prepare prepare) {
+        long knownCount = state.getOpNumber() + 1 - prepare.firstOpNumber();
+        if (knownCount >= 0) {
+            List<byte[]> entries = prepare.entries();
+            for (long index = knownCount; index < entries.size(); index++) {
+                state.append(entries.get((int) index));
+            }
+        } else if (gapOpNumber != state.getOpNumber()) {
+            gapOpNumber = state.getOpNumber();
+            acknowledge(true);
+        }
+        state.commitThrough(Math.min(prepare.commitNumber(), state.getOpNumber()));
+    }
+
+    private void onCommit(Commit commit) {
+        state.commitThrough(Math.min(commit.commitNumber(), state.getOpNumber()));
+        acknowledge(state.getOpNumber() < commit.sentOpNumber());
+        if (state.getOpNumber() < commit.baseOpNumber() && transfer == null) {
+            transfer = StateTransfer.fetchCommitted(context, primary, commit.commitNumber());
+        }
+    }
+
+    private void finishTransferIfComplete(StateTransfer current) {
+        if (current.isComplete() || current.isStalled()) {
+            transfer = null;
+            acknowledge(true);
+        }
+    }
+
+    private void acknowledge(boolean resend) {
+        acknowledgedOpNumber = state.getDurableOpNumber();
+        context.send(
+                primary, new PrepareOk(acknowledgedOpNumber, state.getOpNumber(), state.getCommitNumber(), resend));
+    }
+
+    @Override
+    public void onDurable() {
+        if (state.getDurableOpNumber() > acknowledgedOpNumber) {
+            acknowledge(false);
+        }
+    }
+
+    /** Verifies that the primary's replica responds; the failure detector covers only its node. */
+    void pingPrimary() {
+        if (pingStartMillis == NONE) {
+            pingStartMillis = context.clock.getMillis();
+            pingTimer.reset();
+            context.send(primary, new PingPrimary());
+        }
+    }
+
+    private boolean isSuspecting() {
+        return pingTimedOut || !context.health.isEligible(primary);
+    }
+
+    @Override
+    public void tick() {
+        if (transfer != null) {
+            transfer.tick();
+            finishTransferIfComplete(transfer);
+        }
+        if (pingStartMillis != NONE) {
+            if (pingTimer.pollExpired()) {
+                context.send(primary, new PingPrimary());
+            }
+            if (!pingTimedOut && context.clock.getMillisSince(pingStartMillis) >= Timeouts.PRIMARY_PING_MILLIS) {
+                pingTimedOut = true;
+                context.host.onEvent(ProtocolEvent.PRIMARY_PING_TIMED_OUT);
+            }
+        } else if (isExpectingPrimary() && context.clock.getMillisSince(lastHeardMillis) > Timeouts.MAX_RETRY_MILLIS) {
+            pingPrimary();
+        }
+        suspicions.update(isSuspecting());
+    }
+
+    /** Returns true while the primary owes a commit number, or the first entry of the epoch. */
+    private boolean isExpectingPrimary() {
+        return state.getOpNumber() > state.getCommitNumber()
+                || state.getOpNumber() == context.metadata.configuration.startOpNumber();
+    }
+
+    @Override
+    public void onPeerConnected(String node) {
+        if (node.equals(primary)) {
+            pingPrimary();
+        }
+    }
+}

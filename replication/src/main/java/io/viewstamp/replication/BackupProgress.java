@@ -1,0 +1,129 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.Commit;
+import io.viewstamp.replication.Message.Prepare;
+import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.StartView;
+import java.util.List;
+
+/** The primary's pipeline to one incarnation of one backup. */
+final class BackupProgress {
+    private static final int MAX_PREPARE_BYTES = 256 * 1024;
+    private static final int MAX_UNACKNOWLEDGED_BYTES = 4 * 1024 * 1024;
+    private static final long NOT_WAITING = -1;
+
+    final String node;
+
+    /** The latest read round that the backup has confirmed. */
+    long confirmedRound;
+
+    private final ReplicaContext context;
+    private final ReplicaState state;
+    private final RetryTimer retryTimer;
+
+    /** True once the backup is known to be normal in this view. Until then it is sent StartView instead of Prepare. */
+    private boolean joined;
+
+    private long sentOpNumber;
+    private long durableOpNumber;
+    private long commitNumber;
+    private long waitingSinceMillis = NOT_WAITING;
+
+    BackupProgress(ReplicaContext context, String node) {
+        this.context = context;
+        this.node = node;
+        state = context.state;
+        retryTimer = new RetryTimer(context.clock);
+    }
+
+    long getDurableOpNumber() {
+        return durableOpNumber;
+    }
+
+    boolean isJoined() {
+        return joined;
+    }
+
+    void send(Message message) {
+        if (waitingSinceMillis == NOT_WAITING) {
+            waitingSinceMillis = context.clock.getMillis();
+        }
+        context.send(node, message);
+    }
+
+    void markResponsive() {
+        waitingSinceMillis = NOT_WAITING;
+    }
+
+    boolean isResponsive() {
+        long timeoutMillis = context.host.isReachable(node)
+                ? Timeouts.BACKUP_SILENCE_MILLIS
+                : Timeouts.UNREACHABLE_BACKUP_SILENCE_MILLIS;
+        return waitingSinceMillis == NOT_WAITING || context.clock.getMillisSince(waitingSinceMillis) < timeoutMillis;
+    }
+
+    boolean isCaughtUp() {
+        return joined
+                && isResponsive()
+                && context.health.isEligible(node)
+                && state.log.getBytesAfter(durableOpNumber) <= MAX_UNACKNOWLEDGED_BYTES;
+    }
+
+    void onPrepareOk(PrepareOk ok) {
+        Invariants.requireAtMost("acknowledged opNumber", ok.receivedOpNumber(), "opNumber", state.getOpNumber());
+        durableOpNumber = Math.max(durableOpNumber, ok.durableOpNumber());
+        commitNumber = Math.max(commitNumber, ok.commitNumber());
+        if (!joined || ok.resend() || ok.receivedOpNumber() > sentOpNumber) {
+            sentOpNumber = Math.max(durableOpNumber, ok.receivedOpNumber());
+        }
+        joined = true;
+        if (sentOpNumber < state.getOpNumber()) {
+            context.host.requestFlush();
+        }
+    }
+
+    void sendPrepares() {
+        ReplicaLog log = state.log;
+        while (joined && sentOpNumber < log.getOpNumber() && sentOpNumber >= log.getBaseOpNumber()) {
+            long firstUnacknowledged = Math.max(durableOpNumber, log.getBaseOpNumber());
+            if (log.getBytesAfter(firstUnacknowledged) - log.getBytesAfter(sentOpNumber) >= MAX_UNACKNOWLEDGED_BYTES) {
+                return;
+            }
+            List<byte[]> entries = log.getEntries(sentOpNumber, log.getOpNumber(), MAX_PREPARE_BYTES);
+            send(new Prepare(sentOpNumber + 1, entries, state.getCommitNumber()));
+            sentOpNumber += entries.size();
+            retryTimer.reset();
+        }
+    }
+
+    /** Includes entries after {@code afterOpNumber}, the primary's estimate of the backup's commit number. */
+    void sendStartView(long afterOpNumber) {
+        ReplicaLog log = state.log;
+        long start = log.getBytesAfter(afterOpNumber) <= MAX_PREPARE_BYTES
+                ? Math.min(afterOpNumber, log.getOpNumber())
+                : log.getOpNumber();
+        List<byte[]> entries = log.getEntries(start, log.getOpNumber(), Long.MAX_VALUE);
+        send(new StartView(log.getOpNumber(), state.getCommitNumber(), start + 1, entries, context.copyIncarnations()));
+    }
+
+    /** Sends a message that the backup answers with its position. */
+    void sendProbe() {
+        if (joined) {
+            send(new Commit(state.getCommitNumber(), sentOpNumber, state.log.getBaseOpNumber()));
+        } else {
+            sendStartView(state.getOpNumber());
+        }
+    }
+
+    /** Probes a backup that has not acknowledged everything. Once all have, the group is idle and sends nothing. */
+    void retransmit() {
+        boolean acknowledged =
+                joined && durableOpNumber == state.getOpNumber() && commitNumber == state.getCommitNumber();
+        boolean needed = context.host.isReachable(node) || state.getCommitNumber() < state.getOpNumber();
+        if (acknowledged && waitingSinceMillis == NOT_WAITING) {
+            retryTimer.reset();
+        } else if (needed && retryTimer.pollExpired()) {
+            sendProbe();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.CheckpointChunk;
+import io.viewstamp.replication.Message.GetCheckpointChunk;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls one checkpoint file in checksummed chunks, and resumes at the first missing one after a loss. */
+final class CheckpointDownload {
+    static final int CHUNK_BYTES = 256 * 1024;
+    private static final int WINDOW_BYTES = 8 * CHUNK_BYTES;
+    private static final long RETRY_MILLIS = 1_000;
+
+    final long opNumber;
+
+    private final ReplicaContext context;
+    private final String source;
+    private final long sizeBytes;
+    private final Checkpoints.Receiver receiver;
+    private final RetryTimer retryTimer;
+    private final Map<Long, byte[]> earlyChunks = new HashMap<>();
+    private long requestedBytes;
+    private long receivedBytes;
+    private long writtenBytes;
+    private long progressMillis;
+    private boolean failed;
+    private @Nullable Runnable replaceStateMachine;
+
+    CheckpointDownload(ReplicaContext context, String source, long opNumber, long sizeBytes) {
+        this.context = context;
+        this.source = source;
+        this.opNumber = opNumber;
+        this.sizeBytes = sizeBytes;
+        receiver = context.host.getCheckpoints().openReceiver(opNumber);
+        retryTimer = new RetryTimer(context.clock, RETRY_MILLIS, Timeouts.DOWNLOAD_STALL_MILLIS);
+        progressMillis = context.clock.getMillis();
+        context.host.onEvent(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED);
+        requestChunks();
+    }
+
+    static int computeChecksum(byte[] bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    private void requestChunks() {
+        while (requestedBytes < Math.min(sizeBytes, writtenBytes + WINDOW_BYTES)) {
+            if (!earlyChunks.containsKey(requestedBytes)) {
+                context.send(source, new GetCheckpointChunk(opNumber, requestedBytes));
+            }
+            requestedBytes += CHUNK_BYTES;
+        }
+    }
+
+    void onChunk(String sender, CheckpointChunk chunk) {
+        long offset = chunk.offset();
+        if (!sender.equals(source)
+                || chunk.opNumber() != opNumber
+                || offset < receivedBytes
+                || offset >= Math.min(sizeBytes, requestedBytes)) {
+            return;
+        }
+        if (chunk.bytes().length != Math.min(CHUNK_BYTES, sizeBytes - offset)) {
+            failed = true;
+        } else if (computeChecksum(chunk.bytes()) == chunk.checksum()) {
+            earlyChunks.put(offset, chunk.bytes());
+            progressMillis = context.clock.getMillis();
+            retryTimer.reset();
+            writeChunks();
+        }
+    }
+
+    private void writeChunks() {
+        while (earlyChunks.containsKey(receivedBytes)) {
+            byte[] bytes = earlyChunks.remove(receivedBytes);
+            receivedBytes += bytes.length;
+            receiver.write(bytes, () -> {
+                writtenBytes += bytes.length;
+                requestChunks();
+            });
+        }
+        if (receivedBytes == sizeBytes) {
+            receiver.finish(action -> {
+                replaceStateMachine = action;
+                failed = action == null;
+            });
+        }
+    }
+
+    /** Retransmits requests. Returns false once the download has failed. */
+    boolean tick() {
+        if (receivedBytes < sizeBytes) {
+            long silenceMillis = context.clock.getMillisSince(progressMillis);
+            failed |= silenceMillis >= Timeouts.DOWNLOAD_STALL_MILLIS
+                    || (silenceMillis >= RETRY_MILLIS && !context.host.isReachable(source));
+            if (retryTimer.pollExpired()) {
+                requestedBytes = receivedBytes;
+                requestChunks();
+            }
+        }
+        return !failed;
+    }
+
+    boolean isLoaded() {
+        return replaceStateMachine != null;
+    }
+
+    void install() {
+        Objects.requireNonNull(replaceStateMachine).run();
+        context.state.resetToCheckpoint(opNumber);
+        context.host.onEvent(ProtocolEvent.CHECKPOINT_INSTALLED);
+    }
+
+    void close() {
+        receiver.close();
+    }
+}

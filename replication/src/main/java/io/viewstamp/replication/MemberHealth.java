@@ -1,0 +1,47 @@
+package io.viewstamp.replication;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Hints about which members can act as primary. */
+final class MemberHealth {
+    private final ReplicaHost host;
+    private final ProtocolClock clock;
+    private final Map<String, Long> lastPollMillis = new HashMap<>();
+
+    MemberHealth(ReplicaHost host, ProtocolClock clock) {
+        this.host = host;
+        this.clock = clock;
+    }
+
+    void markRecovering(String member) {
+        lastPollMillis.put(member, clock.getMillis());
+    }
+
+    void markRecovered(String member) {
+        if (!lastPollMillis.isEmpty()) {
+            lastPollMillis.remove(member);
+        }
+    }
+
+    /** Returns false for a member that is known to be down or recovering. */
+    boolean isEligible(String member) {
+        if (member.equals(host.getNodeName())) {
+            return true;
+        }
+        Long pollMillis = lastPollMillis.get(member);
+        return host.isReachable(member)
+                && (pollMillis == null || clock.getMillisSince(pollMillis) >= Timeouts.RECOVERING_HINT_MILLIS);
+    }
+
+    /** Returns the first view after {@code view} whose primary is {@code acceptable}, or else the next view. */
+    static long findNextView(Configuration configuration, long view, Predicate<String> acceptable) {
+        for (long next = view + 1; next <= view + configuration.members().size(); next++) {
+            if (acceptable.test(configuration.getPrimary(next))) {
+                return next;
+            }
+        }
+        return view + 1;
+    }
+}

@@ -1,0 +1,230 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.CheckpointChunk;
+import io.viewstamp.replication.Message.CheckpointOffer;
+import io.viewstamp.replication.Message.DoGroupRecovery;
+import io.viewstamp.replication.Message.DoViewChange;
+import io.viewstamp.replication.Message.EpochStarted;
+import io.viewstamp.replication.Message.GetCheckpointChunk;
+import io.viewstamp.replication.Message.GetEpoch;
+import io.viewstamp.replication.Message.GetState;
+import io.viewstamp.replication.Message.LearnerProgress;
+import io.viewstamp.replication.Message.NewState;
+import io.viewstamp.replication.Message.Prepare;
+import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.Recovery;
+import io.viewstamp.replication.Message.RecoveryPoll;
+import io.viewstamp.replication.Message.RecoveryPollResponse;
+import io.viewstamp.replication.Message.RecoveryResponse;
+import io.viewstamp.replication.Message.StartEpoch;
+import io.viewstamp.replication.Message.StartGroupRecovery;
+import io.viewstamp.replication.Message.StartView;
+import io.viewstamp.replication.Message.StartViewChange;
+import io.viewstamp.replication.Message.Superseded;
+import io.viewstamp.replication.Message.SuspectPrimary;
+import io.viewstamp.replication.Message.WithIncarnations;
+import io.viewstamp.replication.Metadata.Mode;
+import java.util.Arrays;
+
+/**
+ * Checks the epoch, incarnation and view of each incoming message, in that order. It answers the requests that every
+ * role answers alike, and passes the rest to the current role.
+ */
+final class MessageDispatcher {
+    private final ReplicaContext context;
+    private final Metadata metadata;
+    private final Transitions transitions;
+    private final StateSource stateSource;
+    private boolean superseded;
+
+    MessageDispatcher(ReplicaContext context, StateSource stateSource) {
+        this.context = context;
+        this.stateSource = stateSource;
+        metadata = context.metadata;
+        transitions = context.transitions;
+    }
+
+    /** Returns true, once, after this replica has learned as a voting member of a later incarnation of itself. */
+    boolean pollSuperseded() {
+        boolean result = superseded;
+        superseded = false;
+        return result;
+    }
+
+    void dispatch(String sender, Envelope envelope) {
+        Message message = envelope.message();
+        // Checkpoint chunks are committed state, so a download continues across views and epochs.
+        if (message instanceof CheckpointChunk chunk) {
+            if (context.download != null) {
+                context.download.onChunk(sender, chunk);
+            }
+            return;
+        }
+        if (message instanceof GetCheckpointChunk request) {
+            stateSource.onGetChunk(sender, request);
+        }
+        if (!checkEpoch(sender, envelope)) {
+            return;
+        }
+        int senderIndex = context.getMembers().indexOf(sender);
+        if (senderIndex < 0) {
+            dispatchFromNonMember(sender, envelope);
+        } else if (checkIncarnations(sender, senderIndex, envelope)) {
+            if (metadata.mode == Mode.MEMBER || metadata.mode == Mode.RECOVERING) {
+                dispatchBetweenMembers(sender, envelope);
+            } else if (message instanceof GetState request) {
+                stateSource.onGetState(sender, request, false);
+            } else {
+                transitions.getRole().onMessage(sender, envelope);
+            }
+        }
+    }
+
+    private boolean checkEpoch(String sender, Envelope envelope) {
+        if (envelope.message() instanceof StartEpoch(Configuration announced)
+                && announced.epoch() > metadata.configuration.epoch()) {
+            transitions.enterEpoch(announced);
+        }
+        long epoch = metadata.configuration.epoch();
+        if (envelope.epoch() != epoch) {
+            context.send(sender, envelope.epoch() < epoch ? new StartEpoch(metadata.configuration) : new GetEpoch());
+        }
+        return envelope.epoch() == epoch;
+    }
+
+    private void dispatchFromNonMember(String sender, Envelope envelope) {
+        switch (envelope.message()) {
+            case GetState request -> stateSource.onGetState(sender, request, false);
+            case StartEpoch _ -> {
+                if (metadata.mode == Mode.MEMBER && context.state.hasEpochStart()) {
+                    context.send(sender, new EpochStarted());
+                }
+            }
+            case LearnerProgress _, NewState _, CheckpointOffer _ ->
+                transitions.getRole().onMessage(sender, envelope);
+            default -> {}
+        }
+    }
+
+    /** Merges the sender's crash vector, and rejects the message of a superseded incarnation. */
+    private boolean checkIncarnations(String sender, int senderIndex, Envelope envelope) {
+        if (envelope.message() instanceof WithIncarnations message) {
+            long[] incarnations = message.incarnations();
+            if (incarnations.length != metadata.incarnations.length) {
+                return false;
+            }
+            for (int index = 0; index < incarnations.length; index++) {
+                raiseIncarnation(index, incarnations[index]);
+            }
+        }
+        long incarnation = envelope.incarnation();
+        if (incarnation != ReplicaContext.NO_INCARNATION && incarnation < metadata.incarnations[senderIndex]) {
+            context.host.onEvent(ProtocolEvent.SUPERSEDED_MESSAGE_REJECTED);
+            if (!(envelope.message() instanceof Superseded)) {
+                context.send(sender, new Superseded(context.copyIncarnations()));
+            }
+            return false;
+        }
+        raiseIncarnation(senderIndex, incarnation);
+        return true;
+    }
+
+    private void raiseIncarnation(int index, long incarnation) {
+        if (incarnation <= metadata.incarnations[index]) {
+            return;
+        }
+        metadata.incarnations[index] = incarnation;
+        context.state.persist();
+        String member = context.getMembers().get(index);
+        if (!member.equals(context.self)) {
+            transitions.getRole().onIncarnationChanged(member);
+            return;
+        }
+        // An incarnation is durable before anyone hears of it, so this disk is old, or another process took over.
+        metadata.stateLost = true;
+        if (context.incarnationChosen) {
+            superseded |= metadata.mode == Mode.MEMBER;
+            context.host.onEvent(ProtocolEvent.INCARNATION_SUPERSEDED);
+            transitions.startRecovery();
+        }
+    }
+
+    private void dispatchBetweenMembers(String sender, Envelope envelope) {
+        Message message = envelope.message();
+        switch (message) {
+            // A poll must not disrupt a working view, so its view is ignored.
+            case RecoveryPoll poll -> {
+                answerPoll(sender, poll);
+                return;
+            }
+            case RecoveryPollResponse _ -> {
+                transitions.getRole().onMessage(sender, envelope);
+                return;
+            }
+            case Prepare _, PrepareOk _, DoViewChange _, StartView _, StartViewChange _, SuspectPrimary _ ->
+                context.health.markRecovered(sender);
+            default -> {}
+        }
+        if (envelope.view() > metadata.view) {
+            transitions.raiseView(envelope.view());
+        }
+        Role role = transitions.getRole();
+        boolean currentView = envelope.view() == metadata.view;
+        if (message instanceof GetState request) {
+            stateSource.onGetState(
+                    sender, request, currentView && !request.committedOnly() && role.isLogSourceFor(sender));
+        }
+        if (currentView || message instanceof NewState || message instanceof CheckpointOffer) {
+            switch (message) {
+                case Recovery request -> answerRecovery(sender, request);
+                case StartGroupRecovery proposal -> answerGroupRecovery(sender, proposal);
+                default -> role.onMessage(sender, envelope);
+            }
+        } else if (metadata.mode == Mode.MEMBER) {
+            context.send(sender, new StartViewChange());
+        }
+    }
+
+    private void answerPoll(String sender, RecoveryPoll poll) {
+        Role role = transitions.getRole();
+        RecoveryPhase phase = role instanceof Recovering recovering ? recovering.getPhase() : RecoveryPhase.RECOVERED;
+        context.send(sender, new RecoveryPollResponse(poll.nonce(), phase, hasLostState(), context.copyIncarnations()));
+        context.health.markRecovering(sender);
+    }
+
+    private boolean hasLostState() {
+        return metadata.mode == Mode.RECOVERING && metadata.stateLost;
+    }
+
+    private void answerRecovery(String sender, Recovery request) {
+        if (metadata.declaredLost.remove(sender)) {
+            context.state.persist();
+        }
+        Role role = transitions.getRole();
+        if (role instanceof Backup && context.isPrimary(sender)) {
+            transitions.startViewChange(MemberHealth.findNextView(
+                    metadata.configuration,
+                    metadata.view,
+                    member -> !member.equals(sender) && context.health.isEligible(member)));
+        } else if (role.getStatus() == ReplicaStatus.NORMAL) {
+            context.send(
+                    sender,
+                    new RecoveryResponse(request.nonce(), context.state.getOpNumber(), context.copyIncarnations()));
+        }
+    }
+
+    private void answerGroupRecovery(String sender, StartGroupRecovery proposal) {
+        Role role = transitions.getRole();
+        if (role.getStatus() == ReplicaStatus.NORMAL || !context.isPrimary(sender) || !context.incarnationChosen) {
+            return;
+        }
+        // With any other vector the answer aborts the round, and this incarnation has not taken part.
+        if (role instanceof Recovering recovering && Arrays.equals(proposal.incarnations(), metadata.incarnations)) {
+            recovering.onGroupRecoveryAnswered();
+        }
+        context.send(
+                sender,
+                new DoGroupRecovery(
+                        proposal.nonce(), context.state.getPosition(), hasLostState(), context.copyIncarnations()));
+    }
+}

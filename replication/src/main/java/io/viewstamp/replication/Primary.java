@@ -1,0 +1,236 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.ConfirmViewOk;
+import io.viewstamp.replication.Message.DoViewChange;
+import io.viewstamp.replication.Message.GetCheckpointChunk;
+import io.viewstamp.replication.Message.GetState;
+import io.viewstamp.replication.Message.LearnerProgress;
+import io.viewstamp.replication.Message.LearnerTarget;
+import io.viewstamp.replication.Message.PingPrimary;
+import io.viewstamp.replication.Message.PrepareOk;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Normal operation on the primary (section 4.1). An entry commits once any f+1 members hold it durably. */
+final class Primary implements Role {
+    private static final int MAX_UNCOMMITTED_BYTES = 8 * 1024 * 1024;
+
+    /** How much log a lagging backup may keep in memory, so that a short outage needs no checkpoint transfer. */
+    private static final int MAX_RETAINED_BYTES = 16 * 1024 * 1024;
+
+    private final ReplicaContext context;
+    private final ReplicaState state;
+    private final List<BackupProgress> backups = new ArrayList<>();
+    private final ReadRounds readRounds;
+    private @Nullable ReconfigurationRequest reconfiguration;
+
+    /** Once this entry commits, so has every entry of an earlier view, and reads are current. */
+    private long firstOpNumber;
+
+    private boolean serving;
+
+    /** The log ends with a reconfiguration, the last entry of its epoch. */
+    private boolean epochEnding;
+
+    Primary(ReplicaContext context) {
+        this.context = context;
+        state = context.state;
+        context.getOtherMembers().forEach(member -> backups.add(new BackupProgress(context, member)));
+        readRounds = new ReadRounds(context, backups);
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        return ReplicaStatus.NORMAL;
+    }
+
+    @Override
+    public void start() {
+        context.discardDownload();
+        epochEnding = state.getNextConfiguration() != null;
+        if (epochEnding) {
+            context.host.onEvent(ProtocolEvent.RECONFIGURATION_INHERITED);
+        } else {
+            state.append(LogEntries.createNoOp());
+        }
+        firstOpNumber = state.getOpNumber();
+        context.host.onEvent(ProtocolEvent.VIEW_STARTED);
+        // Backups usually lag the commit number by a few entries, which StartView then carries.
+        long afterOpNumber = Math.max(state.log.getBaseOpNumber(), state.getCommitNumber() - 32);
+        backups.forEach(backup -> backup.sendStartView(afterOpNumber));
+    }
+
+    boolean isServing() {
+        return serving;
+    }
+
+    boolean isAcceptingCommands() {
+        return serving && !epochEnding && state.log.getBytesAfter(state.getCommitNumber()) < MAX_UNCOMMITTED_BYTES;
+    }
+
+    void confirmView(Runnable action) {
+        if (serving) {
+            readRounds.add(action);
+        }
+    }
+
+    @Override
+    public void onMessage(String sender, Envelope envelope) {
+        BackupProgress backup = findBackup(sender);
+        if (backup == null) {
+            if (envelope.message() instanceof LearnerProgress progress) {
+                onLearnerProgress(sender, envelope.incarnation(), progress);
+            }
+            return;
+        }
+        switch (envelope.message()) {
+            case ConfirmViewOk ok -> {
+                backup.markResponsive();
+                readRounds.onConfirmed(backup, ok.round());
+            }
+            case PrepareOk ok -> {
+                backup.markResponsive();
+                backup.onPrepareOk(ok);
+                advanceCommit();
+            }
+            case DoViewChange vote -> {
+                if (!backup.isJoined()) {
+                    backup.sendStartView(vote.position().commitNumber());
+                }
+            }
+            case PingPrimary _ -> backup.sendProbe();
+            case GetState _, GetCheckpointChunk _ -> backup.markResponsive();
+            default -> {}
+        }
+    }
+
+    private @Nullable BackupProgress findBackup(String node) {
+        for (BackupProgress backup : backups) {
+            if (backup.node.equals(node)) {
+                return backup;
+            }
+        }
+        return null;
+    }
+
+    private void advanceCommit() {
+        long quorumOpNumber =
+                Quorums.getQuorumValue(state.getDurableOpNumber(), backups, BackupProgress::getDurableOpNumber);
+        state.commitThrough(quorumOpNumber);
+        if (!serving && !epochEnding && quorumOpNumber >= firstOpNumber) {
+            serving = true;
+            context.host.onServingChanged(true);
+        }
+    }
+
+    @Override
+    public void onDurable() {
+        if (state.isMetadataDurable() || serving) {
+            advanceCommit();
+        }
+    }
+
+    @Override
+    public void flush() {
+        backups.forEach(BackupProgress::sendPrepares);
+        readRounds.flush();
+    }
+
+    @Override
+    public void tick() {
+        int responsiveCount = 1;
+        int reachableCount = 1;
+        for (BackupProgress backup : backups) {
+            backup.retransmit();
+            responsiveCount += backup.isResponsive() ? 1 : 0;
+            reachableCount += context.host.isReachable(backup.node) ? 1 : 0;
+        }
+        readRounds.retransmit();
+        if (reconfiguration != null && reconfiguration.isExpired()) {
+            reconfiguration = null;
+        }
+        if (responsiveCount < context.getQuorumSize()) {
+            context.host.onEvent(ProtocolEvent.PRIMARY_STEPPED_DOWN);
+            context.transitions.startViewChange(context.metadata.view + 1);
+        } else if (reachableCount < context.getQuorumSize() && readRounds.isIdle()) {
+            // An idle primary finds out in this way that it has lost its quorum.
+            confirmView(() -> {});
+        }
+    }
+
+    @Override
+    public void onPeerConnected(String node) {
+        BackupProgress backup = findBackup(node);
+        if (backup != null) {
+            backup.sendProbe();
+        }
+    }
+
+    @Override
+    public void onIncarnationChanged(String member) {
+        backups.replaceAll(backup -> backup.node.equals(member) ? new BackupProgress(context, member) : backup);
+    }
+
+    @Override
+    public boolean isLogSourceFor(String node) {
+        return true;
+    }
+
+    /** Returns the op-number after which the backups still need the log. */
+    long getRetainedOpNumber() {
+        return backups.stream()
+                .mapToLong(BackupProgress::getDurableOpNumber)
+                .filter(opNumber -> state.log.getBytesAfter(opNumber) <= MAX_RETAINED_BYTES)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    List<String> getCaughtUpBackups() {
+        return backups.stream()
+                .filter(BackupProgress::isCaughtUp)
+                .map(backup -> backup.node)
+                .toList();
+    }
+
+    boolean transferTo(String node) {
+        if (!getCaughtUpBackups().contains(node)) {
+            return false;
+        }
+        backups.forEach(BackupProgress::sendPrepares);
+        context.host.onEvent(ProtocolEvent.PRIMARY_TRANSFERRED);
+        Metadata metadata = context.metadata;
+        context.transitions.startViewChange(
+                MemberHealth.findNextView(metadata.configuration, metadata.view, node::equals));
+        return true;
+    }
+
+    void requestReconfiguration(List<String> members) {
+        if (reconfiguration == null || !reconfiguration.hasMembers(members)) {
+            reconfiguration = new ReconfigurationRequest(context, members);
+        }
+        reconfiguration.renew();
+        proposeIfReady(reconfiguration);
+    }
+
+    private void onLearnerProgress(String learner, long incarnation, LearnerProgress progress) {
+        if (!serving || epochEnding) {
+            return;
+        }
+        ReconfigurationRequest request = reconfiguration;
+        context.send(learner, new LearnerTarget(state.getCommitNumber(), request != null && request.includes(learner)));
+        if (request != null && request.includes(learner)) {
+            request.onLearnerProgress(learner, incarnation, progress.commitNumber());
+            proposeIfReady(request);
+        }
+    }
+
+    private void proposeIfReady(ReconfigurationRequest request) {
+        Configuration next = epochEnding ? null : request.buildIfReady(getCaughtUpBackups());
+        if (next != null) {
+            epochEnding = true;
+            state.append(LogEntries.createReconfiguration(next));
+            context.host.onEvent(ProtocolEvent.RECONFIGURATION_PROPOSED);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.viewstamp.replication;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the roles of one replica share, and the only path by which they send messages. */
+final class ReplicaContext {
+    /** The envelope's incarnation while a recovering member has not chosen one, and that of a replaced member. */
+    static final long NO_INCARNATION = -1;
+
+    /** Beyond this count held messages are dropped; every sender retransmits. */
+    private static final int MAX_HELD_MESSAGES = 256;
+
+    private record HeldMessage(String node, Envelope envelope) {}
+
+    final ReplicaHost host;
+    final String self;
+    final ProtocolClock clock;
+    final ReplicaState state;
+    final Metadata metadata;
+    final MemberHealth health;
+    final Transitions transitions;
+
+    /** Outlives roles and transfers: a checkpoint is committed state, valid in every later view and epoch. */
+    @Nullable
+    CheckpointDownload download;
+
+    /** False from the start of a recovery until it has chosen its incarnation. */
+    boolean incarnationChosen = true;
+
+    private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
+
+    ReplicaContext(ReplicaHost host, Metadata metadata) {
+        this.host = host;
+        this.metadata = metadata;
+        self = host.getNodeName();
+        clock = new ProtocolClock(host.getNanoTime());
+        state = new ReplicaState(host, metadata);
+        health = new MemberHealth(host, clock);
+        transitions = new Transitions(this);
+    }
+
+    List<String> getMembers() {
+        return metadata.configuration.members();
+    }
+
+    List<String> getOtherMembers() {
+        return getMembers().stream().filter(member -> !member.equals(self)).toList();
+    }
+
+    int getQuorumSize() {
+        return metadata.configuration.getQuorumSize();
+    }
+
+    String getPrimary() {
+        return metadata.configuration.getPrimary(metadata.view);
+    }
+
+    boolean isPrimary(String node) {
+        return getPrimary().equals(node);
+    }
+
+    long[] copyIncarnations() {
+        return metadata.incarnations.clone();
+    }
+
+    long getIncarnation() {
+        return switch (metadata.mode) {
+            case MEMBER, RECOVERING ->
+                incarnationChosen ? metadata.incarnations[getMembers().indexOf(self)] : NO_INCARNATION;
+            case LEARNER -> metadata.learnerIncarnation;
+            case RETIRING, RETIRED -> NO_INCARNATION;
+        };
+    }
+
+    /** Sends once the metadata is durable, so that no message states a view, epoch or incarnation that a crash undoes. */
+    void send(String node, Message message) {
+        var envelope = new Envelope(metadata.configuration.epoch(), metadata.view, getIncarnation(), message);
+        if (heldMessages.isEmpty() && state.isMetadataDurable()) {
+            host.send(node, envelope);
+        } else if (heldMessages.size() < MAX_HELD_MESSAGES) {
+            heldMessages.add(new HeldMessage(node, envelope));
+        }
+    }
+
+    void broadcast(Message message) {
+        getOtherMembers().forEach(member -> send(member, message));
+    }
+
+    void sendHeldMessages() {
+        while (!heldMessages.isEmpty() && state.isMetadataDurable()) {
+            HeldMessage held = heldMessages.removeFirst();
+            host.send(held.node(), held.envelope());
+        }
+    }
+
+    void discardDownload() {
+        if (download != null) {
+            download.close();
+            download = null;
+        }
+    }
+}

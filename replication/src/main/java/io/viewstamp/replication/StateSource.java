@@ -1,0 +1,118 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.CheckpointChunk;
+import io.viewstamp.replication.Message.CheckpointOffer;
+import io.viewstamp.replication.Message.GetCheckpointChunk;
+import io.viewstamp.replication.Message.GetState;
+import io.viewstamp.replication.Message.NewState;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves state transfers. While a node keeps asking, its checkpoint stays open and the log after that checkpoint
+ * stays in memory, so that one checkpoint transfer suffices.
+ */
+final class StateSource {
+    private static final int MAX_REPLY_BYTES = 1024 * 1024;
+    private static final long MAX_PINNED_BYTES = 256L * 1024 * 1024;
+
+    /** The log after {@code opNumber}, and the checkpoint at {@code opNumber} if there is a reader. */
+    private record Pin(long opNumber, Checkpoints.@Nullable Reader reader, long usedMillis) {}
+
+    private final ReplicaContext context;
+    private final ReplicaState state;
+    private final Map<String, Pin> pins = new TreeMap<>();
+
+    StateSource(ReplicaContext context) {
+        this.context = context;
+        state = context.state;
+    }
+
+    void onGetState(String node, GetState request, boolean includeUncommitted) {
+        long afterOpNumber = request.afterOpNumber();
+        if (afterOpNumber < state.log.getBaseOpNumber()) {
+            Pin pin = pins.get(node);
+            long opNumber = pin != null && pin.reader() != null ? pin.opNumber() : state.getCheckpointOpNumber();
+            Checkpoints.Reader reader = pinCheckpoint(node, opNumber);
+            if (reader != null) {
+                context.send(node, new CheckpointOffer(request.transferId(), opNumber, reader.getSizeBytes()));
+            }
+            return;
+        }
+        setPin(node, afterOpNumber, null);
+        long lastOpNumber = includeUncommitted ? state.getOpNumber() : state.getCommitNumber();
+        List<byte[]> entries = afterOpNumber < lastOpNumber
+                ? state.log.getEntries(afterOpNumber, lastOpNumber, MAX_REPLY_BYTES)
+                : List.of();
+        context.send(node, new NewState(request.transferId(), afterOpNumber + 1, entries, state.getCommitNumber()));
+    }
+
+    void onGetChunk(String node, GetCheckpointChunk request) {
+        Checkpoints.Reader reader = pinCheckpoint(node, request.opNumber());
+        if (reader == null || request.offset() < 0 || request.offset() >= reader.getSizeBytes()) {
+            sendChunk(node, request, new byte[0]);
+            return;
+        }
+        int length = (int) Math.min(CheckpointDownload.CHUNK_BYTES, reader.getSizeBytes() - request.offset());
+        reader.read(request.offset(), length, bytes -> sendChunk(node, request, bytes));
+    }
+
+    private void sendChunk(String node, GetCheckpointChunk request, byte[] bytes) {
+        int checksum = CheckpointDownload.computeChecksum(bytes);
+        context.send(node, new CheckpointChunk(request.opNumber(), request.offset(), bytes, checksum));
+    }
+
+    private Checkpoints.@Nullable Reader pinCheckpoint(String node, long opNumber) {
+        Pin pin = pins.get(node);
+        Checkpoints.Reader reader = pin != null && pin.opNumber() == opNumber ? pin.reader() : null;
+        if (reader == null && opNumber > 0 && opNumber == state.getCheckpointOpNumber()) {
+            state.writeChanges();
+            reader = context.host.getCheckpoints().openReader(opNumber);
+        }
+        if (reader != null) {
+            setPin(node, opNumber, reader);
+        }
+        return reader;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void setPin(String node, long opNumber, Checkpoints.@Nullable Reader reader) {
+        Pin previous = pins.put(node, new Pin(opNumber, reader, context.clock.getMillis()));
+        if (previous != null && previous.reader() != reader) {
+            release(previous);
+        }
+    }
+
+    void releaseExpiredPins() {
+        if (pins.isEmpty()) {
+            return;
+        }
+        pins.values().removeIf(pin -> {
+            boolean expired = context.clock.getMillisSince(pin.usedMillis()) > Timeouts.DOWNLOAD_STALL_MILLIS
+                    || state.log.getBytesAfter(pin.opNumber()) > MAX_PINNED_BYTES
+                    || pin.opNumber() > state.getOpNumber();
+            if (expired) {
+                release(pin);
+            }
+            return expired;
+        });
+    }
+
+    /** Returns the op-number after which transfers still need the log. */
+    long getPinnedOpNumber() {
+        return pins.values().stream().mapToLong(Pin::opNumber).min().orElse(Long.MAX_VALUE);
+    }
+
+    void close() {
+        pins.values().forEach(StateSource::release);
+        pins.clear();
+    }
+
+    private static void release(Pin pin) {
+        if (pin.reader() != null) {
+            pin.reader().close();
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.CheckpointOffer;
+import io.viewstamp.replication.Message.GetState;
+import io.viewstamp.replication.Message.NewState;
+import io.viewstamp.replication.Message.StartView;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches another replica's log after this replica's commit number (section 5.2).
+ *
+ * <p>The paper truncates first, and the short log can then win a view change. Here fetched entries are staged, and
+ * replace the log in two cases only: they are committed and reach at least as far as the log, so that nothing is
+ * lost; or they complete the log of a view, which the replica enters in the same write.
+ */
+final class StateTransfer {
+    private final ReplicaContext context;
+    private final ReplicaState state;
+    private final String source;
+    private final long targetOpNumber;
+    private final boolean committedOnly;
+    private final long id;
+    private final RetryTimer retryTimer;
+
+    /** The entries after {@link #stagedAfterOpNumber}: a commit number of this replica, or a loaded checkpoint. */
+    private final List<byte[]> staged = new ArrayList<>();
+
+    private long stagedAfterOpNumber;
+    private long sourceCommitNumber;
+    private long progressMillis;
+    private boolean exhausted;
+
+    private StateTransfer(ReplicaContext context, String source, long targetOpNumber, boolean committedOnly) {
+        this.context = context;
+        this.source = source;
+        this.targetOpNumber = targetOpNumber;
+        this.committedOnly = committedOnly;
+        state = context.state;
+        id = context.host.getRandom().nextLong();
+        retryTimer = new RetryTimer(context.clock, Timeouts.TRANSFER_RETRY_MILLIS, Timeouts.TRANSFER_STALL_MILLIS);
+        stagedAfterOpNumber = state.getCommitNumber();
+        progressMillis = context.clock.getMillis();
+    }
+
+    /** Fetches and executes committed entries up to at least {@code targetOpNumber}. Any replica can be the source. */
+    static StateTransfer fetchCommitted(ReplicaContext context, String source, long targetOpNumber) {
+        var transfer = new StateTransfer(context, source, targetOpNumber, true);
+        transfer.advance();
+        return transfer;
+    }
+
+    /** Fetches the log of the current view from {@code source}, which may be this replica. */
+    static StateTransfer fetchLog(ReplicaContext context, String source, long targetOpNumber, long commitNumber) {
+        var transfer = new StateTransfer(context, source, targetOpNumber, false);
+        long afterOpNumber = transfer.stagedAfterOpNumber;
+        List<byte[]> entries = source.equals(context.self)
+                ? context.state.log.getEntries(afterOpNumber, targetOpNumber, Long.MAX_VALUE)
+                : List.of();
+        transfer.stage(afterOpNumber + 1, entries, commitNumber);
+        transfer.advance();
+        return transfer;
+    }
+
+    static StateTransfer fetchStartedView(ReplicaContext context, StartView startView) {
+        var transfer = new StateTransfer(context, context.getPrimary(), startView.opNumber(), false);
+        transfer.stage(startView.firstOpNumber(), startView.entries(), startView.commitNumber());
+        transfer.advance();
+        return transfer;
+    }
+
+    String getSource() {
+        return source;
+    }
+
+    boolean isComplete() {
+        return (committedOnly ? state.getCommitNumber() : getStagedOpNumber()) >= targetOpNumber;
+    }
+
+    /** Returns true if the source is gone or lacks the entries. */
+    boolean isStalled() {
+        return isStalled(Timeouts.TRANSFER_STALL_MILLIS);
+    }
+
+    boolean isStalled(long timeoutMillis) {
+        if (isComplete() || isDownloading()) {
+            return false;
+        }
+        long silenceMillis = context.clock.getMillisSince(progressMillis);
+        return exhausted
+                || silenceMillis >= timeoutMillis
+                || (silenceMillis >= Timeouts.UNREACHABLE_BACKUP_SILENCE_MILLIS && !context.host.isReachable(source));
+    }
+
+    void onMessage(String sender, Message message) {
+        if (!sender.equals(source) || isComplete()) {
+            return;
+        }
+        if (message instanceof NewState reply && reply.transferId() == id) {
+            exhausted = reply.entries().isEmpty() && reply.firstOpNumber() == getStagedOpNumber() + 1;
+            if (stage(reply.firstOpNumber(), reply.entries(), reply.commitNumber())) {
+                advance();
+            }
+        } else if (message instanceof CheckpointOffer offer
+                && offer.transferId() == id
+                && offer.opNumber() > getStagedOpNumber()
+                && !isDownloading()) {
+            staged.clear();
+            stagedAfterOpNumber = state.getCommitNumber();
+            context.discardDownload();
+            context.download = new CheckpointDownload(context, source, offer.opNumber(), offer.sizeBytes());
+        }
+    }
+
+    void tick() {
+        if (isComplete()) {
+            return;
+        }
+        CheckpointDownload download = getUsefulDownload();
+        if (download == null) {
+            if (retryTimer.pollExpired()) {
+                requestEntries();
+            }
+        } else if (download.isLoaded()) {
+            advance();
+        } else {
+            progressMillis = context.clock.getMillis();
+        }
+    }
+
+    private long getStagedOpNumber() {
+        return stagedAfterOpNumber + staged.size();
+    }
+
+    private @Nullable CheckpointDownload getUsefulDownload() {
+        CheckpointDownload download = context.download;
+        return download != null && download.opNumber > getStagedOpNumber() ? download : null;
+    }
+
+    private boolean isDownloading() {
+        return getUsefulDownload() != null;
+    }
+
+    /** Returns true if {@code entries} extended the staged log. */
+    private boolean stage(long firstOpNumber, List<byte[]> entries, long commitNumber) {
+        sourceCommitNumber = Math.max(sourceCommitNumber, commitNumber);
+        long knownCount = getStagedOpNumber() + 1 - firstOpNumber;
+        if (knownCount < 0 || knownCount >= entries.size()) {
+            return false;
+        }
+        staged.addAll(entries.subList((int) knownCount, entries.size()));
+        return true;
+    }
+
+    private void advance() {
+        progressMillis = context.clock.getMillis();
+        retryTimer.reset();
+        if (!committedOnly && isComplete()) {
+            return;
+        }
+        CheckpointDownload download = getUsefulDownload();
+        if (download != null && download.isLoaded()) {
+            staged.clear();
+            stagedAfterOpNumber = download.opNumber;
+            sourceCommitNumber = Math.max(sourceCommitNumber, download.opNumber);
+        }
+        long committedOpNumber = Math.min(sourceCommitNumber, getStagedOpNumber());
+        if (committedOpNumber > state.getCommitNumber() && committedOpNumber >= state.getOpNumber()) {
+            install(committedOpNumber);
+        }
+        if (!isComplete() && !isDownloading()) {
+            requestEntries();
+        }
+    }
+
+    private void requestEntries() {
+        context.send(source, new GetState(id, getStagedOpNumber(), committedOnly));
+    }
+
+    /** Replaces the log with the complete log of the view, and becomes normal in that view. */
+    void installAndEnterView() {
+        if (source.equals(context.self)) {
+            state.commitThrough(sourceCommitNumber);
+        } else {
+            install(getStagedOpNumber());
+        }
+        context.transitions.enterView();
+    }
+
+    private void install(long lastOpNumber) {
+        if (stagedAfterOpNumber > state.getCommitNumber()) {
+            CheckpointDownload download = context.download;
+            if (download == null || download.opNumber != stagedAfterOpNumber) {
+                throw new IllegalStateException(
+                        "the staged checkpoint at opNumber=" + stagedAfterOpNumber + " is gone");
+            }
+            download.install();
+            context.discardDownload();
+        }
+        List<byte[]> installed = staged.subList(0, (int) (lastOpNumber - stagedAfterOpNumber));
+        int committedCount = (int) (state.getCommitNumber() - stagedAfterOpNumber);
+        state.replaceAfterCommit(installed.subList(committedCount, installed.size()));
+        installed.clear();
+        stagedAfterOpNumber = lastOpNumber;
+        state.commitThrough(Math.min(sourceCommitNumber, lastOpNumber));
+        state.persist();
+    }
+}

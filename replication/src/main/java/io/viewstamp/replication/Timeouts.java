@@ -1,0 +1,43 @@
+package io.viewstamp.replication;
+
+/** The protocol's timers. They affect progress only, never safety, and run on {@link ProtocolClock}. */
+final class Timeouts {
+    /** The first retransmission of an unanswered message; later ones back off. */
+    static final long RETRY_MILLIS = 60;
+
+    static final long MAX_RETRY_MILLIS = 500;
+
+    static final long SUSPICION_INTERVAL_MILLIS = 200;
+    static final long SUSPICION_LIFETIME_MILLIS = 500;
+
+    /** For a primary whose node is alive but whose replica does not answer. */
+    static final long PRIMARY_PING_MILLIS = 1_500;
+
+    /** Doubles with each consecutive view that does not start. */
+    static final long VIEW_CHANGE_MILLIS = 1_000;
+
+    /** After this long without an answer a backup does not count toward the primary's quorum. */
+    static final long BACKUP_SILENCE_MILLIS = 3_000;
+
+    /** The same, when the failure detector reports the backup's node as unreachable. */
+    static final long UNREACHABLE_BACKUP_SILENCE_MILLIS = 300;
+
+    /** A member counts as recovering for this long after its last poll. */
+    static final long RECOVERING_HINT_MILLIS = 3 * MAX_RETRY_MILLIS;
+
+    static final long GROUP_RECOVERY_MILLIS = 2_000;
+
+    static final long TRANSFER_RETRY_MILLIS = 200;
+    static final long TRANSFER_STALL_MILLIS = 5_000;
+
+    /** Long, because all groups share one rate-limited connection. */
+    static final long DOWNLOAD_STALL_MILLIS = 15_000;
+
+    /** Entries stay in memory this long after a checkpoint, for members that lag slightly. */
+    static final long LOG_TRIM_DELAY_MILLIS = 1_000;
+
+    static final long RECONFIGURATION_REQUEST_MILLIS = 5_000;
+    static final long LEARNER_DISMISSAL_MILLIS = 10_000;
+
+    private Timeouts() {}
+}

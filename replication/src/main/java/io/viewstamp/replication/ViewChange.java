@@ -1,0 +1,135 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.DoViewChange;
+import io.viewstamp.replication.Message.StartView;
+import io.viewstamp.replication.Message.StartViewChange;
+import io.viewstamp.replication.Message.SuspectPrimary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The view change (section 4.2), with log positions in place of logs. The log and the last normal view stay as they
+ * are until the whole log of the new view has arrived.
+ */
+final class ViewChange implements Role {
+    private static final int MAX_BACKOFF_EXPONENT = 3;
+
+    private final ReplicaContext context;
+    private final Suspicions suspicions;
+    private final RetryTimer retryTimer;
+    private final long timeoutMillis;
+    private final Votes votes;
+    private long startMillis;
+
+    /** On the new primary, fetches the greatest log; elsewhere, the log that StartView named. */
+    private @Nullable StateTransfer transfer;
+
+    ViewChange(ReplicaContext context, int failedViewCount) {
+        this.context = context;
+        suspicions = new Suspicions(context);
+        retryTimer = new RetryTimer(context.clock);
+        votes = new Votes(context);
+        long baseMillis = Timeouts.VIEW_CHANGE_MILLIS << Math.min(failedViewCount, MAX_BACKOFF_EXPONENT);
+        timeoutMillis = baseMillis + context.host.getRandom().nextLong(baseMillis / 4);
+        startMillis = context.clock.getMillis();
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        return ReplicaStatus.VIEW_CHANGE;
+    }
+
+    @Override
+    public void start() {
+        announce();
+        advance();
+    }
+
+    private void announce() {
+        for (String member : context.getOtherMembers()) {
+            context.send(
+                    member,
+                    context.isPrimary(member)
+                            ? new DoViewChange(context.state.getPosition(), context.copyIncarnations())
+                            : new StartViewChange());
+        }
+    }
+
+    @Override
+    public void onMessage(String sender, Envelope envelope) {
+        switch (envelope.message()) {
+            case SuspectPrimary suspicion -> {
+                suspicions.add(sender, suspicion);
+                suspicions.update(isSuspecting());
+                return;
+            }
+            case DoViewChange vote -> votes.add(sender, vote.position());
+            case StartView startView -> {
+                if (transfer == null && context.isPrimary(sender)) {
+                    transfer = StateTransfer.fetchStartedView(context, startView);
+                }
+            }
+            default -> {
+                if (transfer != null) {
+                    transfer.onMessage(sender, envelope.message());
+                }
+            }
+        }
+        advance();
+    }
+
+    /** Returns true if the replica has become normal. */
+    private boolean advance() {
+        if (transfer == null && context.isPrimary(context.self) && votes.getCount() >= context.getQuorumSize()) {
+            transfer = votes.fetchGreatestLog();
+        }
+        if (transfer == null || !transfer.isComplete()) {
+            return false;
+        }
+        transfer.installAndEnterView();
+        return true;
+    }
+
+    private boolean isSuspecting() {
+        return !context.health.isEligible(context.getPrimary())
+                || context.clock.getMillisSince(startMillis) >= timeoutMillis;
+    }
+
+    @Override
+    public void tick() {
+        if (transfer != null) {
+            startMillis = context.clock.getMillis();
+            transfer.tick();
+            if (transfer.isStalled()) {
+                votes.remove(transfer.getSource());
+                transfer = null;
+                startMillis -= timeoutMillis;
+            }
+        }
+        if (advance()) {
+            return;
+        }
+        if (retryTimer.pollExpired()) {
+            announce();
+        }
+        suspicions.update(isSuspecting());
+    }
+
+    @Override
+    public void onPeerConnected(String node) {
+        retryTimer.reset();
+        announce();
+    }
+
+    @Override
+    public void onIncarnationChanged(String member) {
+        if (votes.remove(member)) {
+            context.host.onEvent(ProtocolEvent.SUPERSEDED_VOTE_DISCARDED);
+            transfer = null;
+        }
+    }
+
+    @Override
+    public boolean isLogSourceFor(String node) {
+        return context.isPrimary(node);
+    }
+}

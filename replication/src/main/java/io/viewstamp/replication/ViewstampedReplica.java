@@ -1,0 +1,316 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Metadata.Mode;
+import java.util.List;
+
+/** The {@link Replica}: its start modes, and the entry points that drive the current role. */
+public final class ViewstampedReplica implements Replica {
+    private final ReplicaHost host;
+    private final ReplicaContext context;
+    private final ReplicaState state;
+    private final Metadata metadata;
+    private final Transitions transitions;
+    private final StateSource stateSource;
+    private final MessageDispatcher dispatcher;
+    private long checkpointMillis;
+    private long notifiedEpoch;
+    private long notifiedView;
+    private ReplicaStatus notifiedStatus = ReplicaStatus.RECOVERING;
+
+    private ViewstampedReplica(ReplicaHost host, Metadata metadata) {
+        this.host = host;
+        this.metadata = metadata;
+        context = new ReplicaContext(host, metadata);
+        state = context.state;
+        transitions = context.transitions;
+        stateSource = new StateSource(context);
+        dispatcher = new MessageDispatcher(context, stateSource);
+    }
+
+    /** Starts a member of a new group. The caller guarantees that this node has never run a replica of it. */
+    public static Replica startInitial(ReplicaHost host, Configuration configuration) {
+        if (configuration.epoch() != 0 || !configuration.members().contains(host.getNodeName())) {
+            throw new IllegalArgumentException(host.getNodeName() + " is no initial member of " + configuration);
+        }
+        return new ViewstampedReplica(host, new Metadata(configuration, Mode.MEMBER)).startEmpty();
+    }
+
+    /** Starts an empty learner, or a recovering replica if {@code configuration} already includes this node. */
+    public static Replica startLearner(ReplicaHost host, Configuration configuration) {
+        if (configuration.members().contains(host.getNodeName())) {
+            return startRecovering(host, configuration);
+        }
+        var metadata = new Metadata(configuration, Mode.LEARNER);
+        metadata.learnerIncarnation = Learner.createIncarnation(host.getRandom());
+        return new ViewstampedReplica(host, metadata).startEmpty();
+    }
+
+    /** Starts a member that has lost its state, or a tombstone if {@code configuration} excludes this node. */
+    public static Replica startRecovering(ReplicaHost host, Configuration configuration) {
+        boolean member = configuration.members().contains(host.getNodeName());
+        var metadata = new Metadata(configuration, member ? Mode.RECOVERING : Mode.RETIRED);
+        metadata.stateLost = true;
+        return new ViewstampedReplica(host, metadata).startEmpty();
+    }
+
+    /** Restarts a replica from disk and executes its committed log. It recovers unless the disk is current. */
+    public static Replica restart(ReplicaHost host, StoredReplica stored) {
+        var replica = new ViewstampedReplica(host, Metadata.decode(stored.metadata()));
+        replica.state.load(stored);
+        if (stored.condition() != StoredReplica.Condition.CURRENT) {
+            replica.distrustDisk(stored.condition());
+        } else if (replica.metadata.mode == Mode.MEMBER) {
+            host.onEvent(ProtocolEvent.RESUMED_FROM_DISK);
+        }
+        return replica.start(false);
+    }
+
+    private void distrustDisk(StoredReplica.Condition condition) {
+        metadata.stateLost |= condition != StoredReplica.Condition.UNVERIFIED;
+        switch (metadata.mode) {
+            case MEMBER, RECOVERING -> metadata.mode = Mode.RECOVERING;
+            case LEARNER ->
+                metadata.learnerIncarnation = Learner.renewIncarnation(metadata.learnerIncarnation, host.getRandom());
+            case RETIRING, RETIRED -> {}
+        }
+        if (condition == StoredReplica.Condition.CORRUPT) {
+            // Without its log, the last normal view would let this replica win a view change.
+            metadata.lastNormalView = 0;
+            state.requestRewrite();
+        }
+        state.persist();
+    }
+
+    private Replica startEmpty() {
+        state.requestRewrite();
+        state.persist();
+        return start(true);
+    }
+
+    private Replica start(boolean firstEntry) {
+        transitions.resume(firstEntry);
+        enterExecutedEpoch();
+        state.writeChanges();
+        recordStatus();
+        return this;
+    }
+
+    @Override
+    public void onMessage(String sender, Envelope envelope) {
+        dispatcher.dispatch(sender, envelope);
+        finishStep();
+    }
+
+    @Override
+    public void onDurable(long writeSequence) {
+        state.onDurable(writeSequence);
+        context.sendHeldMessages();
+        transitions.getRole().onDurable();
+        finishStep();
+        if (state.isMetadataDurable() && dispatcher.pollSuperseded()) {
+            host.onSuperseded();
+        }
+    }
+
+    @Override
+    public void tick() {
+        context.clock.advance(host.getNanoTime());
+        CheckpointDownload download = context.download;
+        if (download != null) {
+            boolean failed = !download.tick();
+            if (failed) {
+                host.onEvent(ProtocolEvent.CHECKPOINT_DOWNLOAD_FAILED);
+            }
+            if (failed || download.opNumber <= state.getCommitNumber()) {
+                context.discardDownload();
+            }
+        }
+        transitions.getRole().tick();
+        stateSource.releaseExpiredPins();
+        trimLog();
+        finishStep();
+    }
+
+    private void trimLog() {
+        long baseOpNumber = state.log.getBaseOpNumber();
+        if (baseOpNumber == state.getCheckpointOpNumber()
+                || context.clock.getMillisSince(checkpointMillis) < Timeouts.LOG_TRIM_DELAY_MILLIS) {
+            return;
+        }
+        long opNumber = Math.min(state.getCheckpointOpNumber(), stateSource.getPinnedOpNumber());
+        if (transitions.getRole() instanceof Primary primary) {
+            opNumber = Math.min(opNumber, primary.getRetainedOpNumber());
+        }
+        if (opNumber > baseOpNumber) {
+            state.log.dropThrough(opNumber);
+        }
+    }
+
+    @Override
+    public void flush() {
+        // Prepares leave before this replica's own write is durable, so the two overlap.
+        transitions.getRole().flush();
+        state.writeChanges();
+    }
+
+    @Override
+    public void onReachabilityChanged() {
+        transitions.getRole().tick();
+        finishStep();
+    }
+
+    @Override
+    public void onPeerConnected(String node) {
+        if (context.getMembers().contains(node)) {
+            transitions.getRole().onPeerConnected(node);
+        }
+    }
+
+    @Override
+    public void probePrimary() {
+        if (transitions.getRole() instanceof Backup backup) {
+            backup.pingPrimary();
+        }
+    }
+
+    @Override
+    public boolean isAcceptingCommands() {
+        return transitions.getRole() instanceof Primary primary && primary.isAcceptingCommands();
+    }
+
+    @Override
+    public long submit(byte[] command) {
+        if (!LogEntries.isCommand(command)) {
+            throw new IllegalArgumentException("a command must not be empty or start with a zero byte");
+        }
+        if (!isAcceptingCommands()) {
+            return REJECTED;
+        }
+        state.append(command);
+        return state.getOpNumber();
+    }
+
+    @Override
+    public void confirmPrimary(Runnable action) {
+        if (transitions.getRole() instanceof Primary primary) {
+            primary.confirmView(action);
+        }
+    }
+
+    @Override
+    public void onCheckpointWritten(long opNumber) {
+        if (opNumber > state.getCheckpointOpNumber() && opNumber <= state.getCommitNumber()) {
+            // With checkpoints in quick succession, the delay must not postpone trimming forever.
+            if (state.log.getBaseOpNumber() == state.getCheckpointOpNumber()) {
+                checkpointMillis = context.clock.getMillis();
+            }
+            state.adoptCheckpoint(opNumber);
+            state.writeChanges();
+        }
+    }
+
+    @Override
+    public void rewriteStorage() {
+        state.requestRewrite();
+        state.writeChanges();
+    }
+
+    @Override
+    public long getLogBytesSinceCheckpoint() {
+        return state.log.getBytesAfter(state.getCheckpointOpNumber());
+    }
+
+    @Override
+    public long getCommitNumber() {
+        return state.getCommitNumber();
+    }
+
+    @Override
+    public Configuration getConfiguration() {
+        return metadata.configuration;
+    }
+
+    @Override
+    public void onConfigurationAnnounced(Configuration configuration) {
+        if (configuration.epoch() > metadata.configuration.epoch()) {
+            transitions.enterEpoch(configuration);
+            finishStep();
+        }
+    }
+
+    @Override
+    public boolean requestReconfiguration(long expectedEpoch, List<String> members) {
+        if (expectedEpoch == metadata.configuration.epoch()
+                && transitions.getRole() instanceof Primary primary
+                && primary.isServing()) {
+            primary.requestReconfiguration(members);
+            return true;
+        }
+        return false;
+    }
+
+    @Override
+    public boolean transferPrimary(String node) {
+        boolean started = transitions.getRole() instanceof Primary primary && primary.transferTo(node);
+        finishStep();
+        return started;
+    }
+
+    @Override
+    public void declareLost(long epoch, String node) {
+        if (epoch == metadata.configuration.epoch()
+                && context.getOtherMembers().contains(node)
+                && metadata.declaredLost.add(node)) {
+            state.persist();
+            state.writeChanges();
+        }
+    }
+
+    @Override
+    public ReplicaReport getReport() {
+        Primary primary = transitions.getRole() instanceof Primary role ? role : null;
+        return new ReplicaReport(
+                metadata.configuration,
+                transitions.getStatus(),
+                metadata.view,
+                metadata.lastNormalView,
+                context.getPrimary(),
+                primary != null && primary.isServing(),
+                state.getOpNumber(),
+                state.getCommitNumber(),
+                metadata.mode == Mode.RECOVERING && metadata.stateLost,
+                List.copyOf(metadata.declaredLost),
+                primary == null ? List.of() : primary.getCaughtUpBackups());
+    }
+
+    @Override
+    public void close() {
+        stateSource.close();
+        context.discardDownload();
+    }
+
+    /** Runs after the role's own code has returned, because an executed reconfiguration replaces the role. */
+    private void finishStep() {
+        enterExecutedEpoch();
+        if (recordStatus()) {
+            host.onStatusChanged();
+        }
+    }
+
+    private void enterExecutedEpoch() {
+        Configuration next = state.getExecutedConfiguration();
+        if (next != null) {
+            transitions.enterEpoch(next);
+        }
+    }
+
+    private boolean recordStatus() {
+        long epoch = metadata.configuration.epoch();
+        ReplicaStatus status = transitions.getStatus();
+        boolean changed = epoch != notifiedEpoch || metadata.view != notifiedView || status != notifiedStatus;
+        notifiedEpoch = epoch;
+        notifiedView = metadata.view;
+        notifiedStatus = status;
+        return changed;
+    }
+}
