@@ -1,18 +1,159 @@
 package io.viewstamp.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewstamp.server.netty.NettyRuntime;
+import io.viewstamp.server.netty.SocketAddresses;
+import io.viewstamp.storage.LocalDataDirectory;
+import io.viewstamp.storage.MappedWatermarkStore;
+import io.viewstamp.storage.StorageEnvironment;
+import io.viewstamp.storage.StorageOptions;
+import io.viewstamp.storage.WatermarkStore;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node on real threads, sockets and files. Several may run in one JVM. */
 public final class Server implements AutoCloseable {
-    private Server() {}
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
-    /** Returns once the node accepts connections. */
-    @SuppressWarnings("DoNotCallSuggester")
+    /** Covers a hand-over; only a disk that does not return makes a stop take longer. */
+    private static final long STOP_TIMEOUT_SECONDS = 20;
+
+    private final ServerOptions options;
+    private final NettyRuntime runtime;
+    private final Node node;
+    private boolean closed;
+
+    private Server(ServerOptions options, InetSocketAddress listenAddress, WatermarkStore watermarkStore) {
+        this.options = options;
+        String name = options.identity().name();
+        runtime = new NettyRuntime(name, listenAddress, options.eventLoopCount(), this::exit);
+        StorageEnvironment environment = new StorageEnvironment(
+                new LocalDataDirectory(options.dataDirectory()),
+                watermarkStore,
+                runtime.createExecutor("wal", 1),
+                runtime.createExecutor("checkpoint", 1),
+                runtime::getNanoTime,
+                runtime.createRandom());
+        StorageOptions storageOptions = StorageOptions.createDefault(name, options.trustDisk());
+        node = new Node(options.identity(), options.node(), storageOptions, environment, runtime, options.observer());
+    }
+
+    /**
+     * Returns once the node accepts connections. While the disk is full, it waits for free space.
+     *
+     * @throws IllegalArgumentException if an address is malformed
+     * @throws IOException if the port or the data directory cannot be used
+     */
     public static Server start(ServerOptions options) throws IOException {
-        throw new IOException("node " + options.identity().name() + " cannot start: the node is not implemented");
+        InetSocketAddress listenAddress =
+                SocketAddresses.resolveAddress(SocketAddresses.parseUnresolved(options.listenAddress()));
+        SocketAddresses.parseUnresolved(options.identity().advertisedAddress());
+        options.identity().seeds().forEach(SocketAddresses::parseUnresolved);
+        checkDataDirectory(options.dataDirectory());
+        Server server = new Server(options, listenAddress, openWatermarkStore(options));
+        try {
+            server.node.start().join();
+            return server;
+        } catch (CompletionException e) {
+            server.runtime.close();
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        }
+    }
+
+    /** The node would wait for an unusable directory as it does for a full disk. */
+    private static void checkDataDirectory(Path dataDirectory) throws IOException {
+        Path existing = findExistingAncestor(dataDirectory);
+        if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
+            throw new IOException(
+                    "cannot use data directory " + dataDirectory + ": " + existing + " is not a writable directory");
+        }
+    }
+
+    private static Path findExistingAncestor(Path path) {
+        Path ancestor = path.toAbsolutePath().normalize();
+        while (!Files.exists(ancestor) && ancestor.getParent() != null) {
+            ancestor = ancestor.getParent();
+        }
+        return ancestor;
+    }
+
+    /** Returns the directory for the sync watermark of the node whose data is in {@code dataDirectory}. */
+    public static Path getDefaultRuntimeDirectory(Path dataDirectory) throws IOException {
+        Path existing = findExistingAncestor(dataDirectory);
+        Path realPath = existing.toRealPath().resolve(existing.relativize(dataDirectory.toAbsolutePath().normalize()));
+        return SHARED_MEMORY_DIRECTORY.resolve(
+                "viewstamp-" + UUID.nameUUIDFromBytes(realPath.toString().getBytes(UTF_8)));
+    }
+
+    private static WatermarkStore openWatermarkStore(ServerOptions options) {
+        Path configured = options.runtimeDirectory();
+        if (configured != null) {
+            return MappedWatermarkStore.open(configured);
+        }
+        try {
+            if (!Files.isDirectory(SHARED_MEMORY_DIRECTORY)) {
+                throw new IOException(SHARED_MEMORY_DIRECTORY + " does not exist");
+            }
+            Path directory = getDefaultRuntimeDirectory(options.dataDirectory());
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            // Anyone can create this name first, and a forged watermark would vouch for an old disk.
+            if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
+                throw new IOException(directory + " belongs to another user");
+            }
+            return MappedWatermarkStore.open(directory);
+        } catch (IOException e) {
+            LOG.warn("There is no runtime directory on tmpfs ({}), so every restart needs recovery", e.getMessage());
+            return WatermarkStore.NONE;
+        }
+    }
+
+    /** Runs on its own thread, because an event loop cannot wait for its own end. */
+    private void exit(String message) {
+        LOG.error("{}", message);
+        Thread.ofPlatform().name(options.identity().name() + "-exit").start(() -> {
+            abort();
+            options.exitHandler().accept(message);
+        });
     }
 
     /** Hands this node's primaries to other members, then stops. */
     @Override
-    public void close() {}
+    public void close() {
+        stop(true);
+    }
+
+    /** Stops without a hand-over, so the other members see a failure. */
+    public void abort() {
+        stop(false);
+    }
+
+    private synchronized void stop(boolean handOver) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        try {
+            (handOver ? node.handOverAndStop() : node.stop()).get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.warn("Node {} did not stop cleanly: {}", options.identity().name(), e.toString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            runtime.close();
+        }
+    }
 }

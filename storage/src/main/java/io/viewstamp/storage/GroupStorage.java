@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,17 @@ public final class GroupStorage {
     /** Opens the raw bytes of a checkpoint. They stay readable until the reader is closed, even if it is obsolete. */
     public CheckpointReader openReader(long opNumber) {
         return new CheckpointReader(store, getCheckpoint(opNumber), groupExecutor);
+    }
+
+    /** Decodes a checkpoint in the background. If that fails, so does the storage, and the callback does not run. */
+    public <T> void loadCheckpoint(long opNumber, CheckpointLoader<T> loader, Consumer<T> callback) {
+        CheckpointFile file = getCheckpoint(opNumber);
+        file.retain();
+        store.execute(() -> {
+            T content = store.load(file, loader);
+            store.release(file);
+            groupExecutor.execute(() -> callback.accept(content));
+        });
     }
 
     /** Starts to receive the bytes of another node's {@link CheckpointReader}; {@code loader} decodes the content. */

@@ -1,0 +1,268 @@
+package io.viewstamp.server;
+
+import io.viewstamp.server.control.ClusterController;
+import io.viewstamp.server.hosting.Backoff;
+import io.viewstamp.server.hosting.NodeInstance;
+import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.transport.LogThrottle;
+import io.viewstamp.storage.Storage;
+import io.viewstamp.storage.StorageEnvironment;
+import io.viewstamp.storage.StorageListener;
+import io.viewstamp.storage.StorageOptions;
+import io.viewstamp.storage.StorageRefusedException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node on an injected runtime. After a storage failure or an internal error it closes its port and connections,
+ * discards all that it holds in memory, and starts again from disk. Any thread may call its methods; its own state
+ * belongs to the control loop.
+ */
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    /** Ends a hand-over that the control plane cannot finish. */
+    private static final long MAX_HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final NodeIdentity identity;
+    private final NodeOptions options;
+    private final StorageOptions storageOptions;
+    private final StorageEnvironment storageEnvironment;
+    private final NodeRuntime runtime;
+    private final NodeObserver observer;
+    private final EventLoop controlLoop;
+    private final Backoff reopenBackoff = new Backoff(TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.SECONDS.toNanos(2));
+    private final LogThrottle logThrottle = new LogThrottle();
+    private final CompletableFuture<Void> started = new CompletableFuture<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    /** Null while the node is stopped or waits to reopen. */
+    private @Nullable Run run;
+
+    private boolean stopRequested;
+    private @Nullable IOException fatalError;
+
+    public Node(
+            NodeIdentity identity,
+            NodeOptions options,
+            StorageOptions storageOptions,
+            StorageEnvironment storageEnvironment,
+            NodeRuntime runtime,
+            NodeObserver observer) {
+        this.identity = identity;
+        this.options = options;
+        this.storageOptions = storageOptions;
+        this.storageEnvironment = storageEnvironment;
+        this.runtime = runtime;
+        this.observer = observer;
+        this.controlLoop = runtime.getControlLoop();
+    }
+
+    /**
+     * Completes once the node accepts connections, which waits for a writable disk. Fails with an {@link IOException}
+     * if the data directory is refused or the port cannot be opened.
+     */
+    public CompletableFuture<Void> start() {
+        controlLoop.execute(this::open);
+        return started;
+    }
+
+    /** Completes once the port, the connections and the storage are closed. */
+    public CompletableFuture<Void> stop() {
+        controlLoop.execute(this::requestStop);
+        return stopped;
+    }
+
+    /** Hands this node's primaries to other members, then stops. */
+    public CompletableFuture<Void> handOverAndStop() {
+        controlLoop.execute(() -> {
+            NodeInstance instance = run == null || run.closing ? null : run.instance.getNow(null);
+            if (instance == null) {
+                requestStop();
+            } else {
+                instance.handOver(() -> controlLoop.execute(this::requestStop));
+                controlLoop.schedule(MAX_HAND_OVER_NANOS, this::requestStop);
+            }
+        });
+        return stopped;
+    }
+
+    private void open() {
+        if (!stopRequested) {
+            run = new Run();
+            runtime.getBlockingExecutor().execute(run::openStorage);
+        }
+    }
+
+    private void requestStop() {
+        stopRequested = true;
+        if (run == null) {
+            finishStop();
+        } else {
+            run.close();
+        }
+    }
+
+    private void stopWithError(IOException cause) {
+        if (!stopRequested) {
+            fatalError = cause;
+            requestStop();
+        }
+    }
+
+    private void finishStop() {
+        if (stopped.complete(null)) {
+            IOException cause = fatalError == null ? new IOException("the node was stopped") : fatalError;
+            if (!started.completeExceptionally(cause) && fatalError != null) {
+                runtime.exitProcess("Node " + identity.name() + " cannot continue: " + cause.getMessage());
+            }
+        }
+    }
+
+    private void onRunEnded() {
+        run = null;
+        if (stopRequested) {
+            finishStop();
+        } else {
+            controlLoop.schedule(reopenBackoff.getNextDelayNanos(runtime.getNanoTime()), this::open);
+        }
+    }
+
+    private void reportStorageFailure(Exception cause) {
+        if (logThrottle.tryAcquire("storage", runtime.getNanoTime())) {
+            LOG.error("The storage of node {} failed; the node reopens once the disk is writable", identity.name(), cause);
+        }
+        observer.onStorageFailed(cause);
+    }
+
+    /** One attempt to open the storage, and the instance that runs on it. */
+    private final class Run implements StorageListener, NodeInstance.Supervisor {
+        private final CompletableFuture<NodeInstance> instance = new CompletableFuture<>();
+        private volatile @Nullable NodeInstance durabilityTarget;
+        private @Nullable Storage storage;
+        private boolean closing;
+
+        /** Blocks. */
+        void openStorage() {
+            try {
+                Storage.Opened opened = Storage.open(storageOptions, storageEnvironment, this);
+                controlLoop.execute(() -> onStorageOpened(opened));
+            } catch (IOException | RuntimeException e) {
+                controlLoop.execute(() -> {
+                    if (e instanceof StorageRefusedException refused) {
+                        stopWithError(refused);
+                    } else {
+                        reportStorageFailure(e);
+                    }
+                    onRunEnded();
+                });
+            }
+        }
+
+        private void onStorageOpened(Storage.Opened opened) {
+            storage = opened.storage();
+            if (closing) {
+                closeStorage(opened.storage());
+                return;
+            }
+            NodeInstance created = new NodeInstance(identity, options, runtime, observer, opened.storage(), this);
+            durabilityTarget = created;
+            created.start(opened, dataPlane -> new ClusterController(identity, dataPlane));
+            instance.complete(created);
+        }
+
+        void close() {
+            if (closing) {
+                return;
+            }
+            closing = true;
+            Storage opened = storage;
+            if (opened != null) {
+                instance.resultNow().stop(() -> closeStorage(opened));
+            }
+        }
+
+        private void closeStorage(Storage opened) {
+            runtime.getBlockingExecutor().execute(() -> {
+                try {
+                    opened.close();
+                } catch (IOException | RuntimeException e) {
+                    LOG.warn("Cannot close the storage of node {}: {}", identity.name(), e.toString());
+                }
+                controlLoop.execute(Node.this::onRunEnded);
+            });
+        }
+
+        /** Runs on the control loop, unless this run is already ending. */
+        private void executeUnlessClosing(Runnable action) {
+            controlLoop.execute(() -> {
+                if (!closing) {
+                    action.run();
+                }
+            });
+        }
+
+        @Override
+        public void onDurable(long writeSequence) {
+            NodeInstance target = durabilityTarget;
+            if (target != null) {
+                target.onDurable(writeSequence);
+            }
+        }
+
+        @Override
+        public void onRewriteRequested(long groupId) {
+            var _ = instance.thenAccept(running -> running.onRewriteRequested(groupId));
+        }
+
+        @Override
+        public void onFailure(Exception cause) {
+            executeUnlessClosing(() -> {
+                close();
+                reportStorageFailure(cause);
+            });
+        }
+
+        @Override
+        public void onListening() {
+            LOG.info("Node {} accepts connections as {}", identity.name(), identity.advertisedAddress());
+            observer.onOpened();
+            started.complete(null);
+        }
+
+        @Override
+        public void onListenFailed(IOException cause) {
+            executeUnlessClosing(() -> {
+                if (!started.isDone()) {
+                    stopWithError(cause);
+                    return;
+                }
+                if (logThrottle.tryAcquire("listen", runtime.getNanoTime())) {
+                    LOG.error("Node {} cannot reopen its port, and keeps trying: {}", identity.name(), cause.getMessage());
+                }
+                close();
+            });
+        }
+
+        @Override
+        public void onInternalError(Throwable cause) {
+            executeUnlessClosing(() -> {
+                if (logThrottle.tryAcquire("internal", runtime.getNanoTime())) {
+                    LOG.error("Node {} had an internal error, and reopens from disk", identity.name(), cause);
+                }
+                close();
+                observer.onInternalError(cause);
+            });
+        }
+
+        @Override
+        public void onExitRequired(String message) {
+            controlLoop.execute(() -> stopWithError(new IOException(message)));
+        }
+    }
+}

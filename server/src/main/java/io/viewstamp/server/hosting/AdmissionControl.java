@@ -1,0 +1,67 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.Request;
+
+/**
+ * Bounds the weight of the open requests of one loop. Up to half the limit it admits everything. Beyond that it
+ * divides that half evenly among the busy groups, and each group's part among its busy connections, and admits only
+ * those within their share. Renewals have a reserve above the limit.
+ */
+final class AdmissionControl {
+    private static final int BYTES_PER_WEIGHT = 2048;
+
+    private final int maxWeight;
+    private long openWeight;
+    private int busyGroupCount;
+
+    /** The open requests of one group. */
+    static final class GroupAccount {
+        private long openWeight;
+        private int busyCallerCount;
+    }
+
+    /** The open requests of one connection to one group. */
+    static final class CallerAccount {
+        private final GroupAccount group;
+        private long openWeight;
+
+        CallerAccount(GroupAccount group) {
+            this.group = group;
+        }
+    }
+
+    AdmissionControl(int maxWeight) {
+        this.maxWeight = maxWeight;
+    }
+
+    static int getWeight(int requestBytes) {
+        return 1 + requestBytes / BYTES_PER_WEIGHT;
+    }
+
+    static boolean isRenewal(Request request) {
+        return request.hasRenewSessions();
+    }
+
+    boolean hasRoom(CallerAccount caller, boolean renewal) {
+        if (openWeight <= maxWeight / 2) {
+            return true;
+        }
+        if (renewal) {
+            return openWeight < 2L * maxWeight && caller.openWeight < maxWeight;
+        }
+        long groupShare = maxWeight / 2 / Math.max(1, busyGroupCount);
+        return openWeight < maxWeight
+                && caller.group.openWeight <= groupShare + groupShare / 2
+                && caller.openWeight <= groupShare / Math.max(1, caller.group.busyCallerCount);
+    }
+
+    /** Opens a request with a positive {@code weight}, and ends it with the negated one. */
+    void addWeight(CallerAccount caller, int weight) {
+        GroupAccount group = caller.group;
+        busyGroupCount += Long.signum(group.openWeight + weight) - Long.signum(group.openWeight);
+        group.busyCallerCount += Long.signum(caller.openWeight + weight) - Long.signum(caller.openWeight);
+        caller.openWeight += weight;
+        group.openWeight += weight;
+        openWeight += weight;
+    }
+}

@@ -1,0 +1,267 @@
+package io.viewstamp.server.hosting;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.server.ControlPlane;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import io.viewstamp.server.transport.ChannelListener;
+import io.viewstamp.server.transport.FramedChannel;
+import io.viewstamp.server.transport.Loop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection, on the loop that accepted it. That loop parses requests and serializes responses, so a
+ * single busy group shares this work with the other loops.
+ */
+final class ClientSession implements ChannelListener {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
+
+    /** A longer frame is taken for garbage rather than for a request. */
+    private static final long MAX_SKIPPED_FRAME_BYTES = 256L * 1024 * 1024;
+
+    private static final int REQUEST_ID_TAG = Request.ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+    private static final int MAX_CONTROL_WEIGHT = 4096;
+    private static final long MAX_BACKLOG_BYTES = 8L * 1024 * 1024;
+    private static final long SEND_WINDOW_BYTES = 512 * 1024;
+
+    private final FramedChannel channel;
+    private final Loop loop;
+    private final HostingContext context;
+    private final List<ReplicaLoop> replicaLoops;
+    private final @Nullable LoopSource[] sources;
+
+    /** Responses that wait for room in the send buffer. The session reads nothing while there are any. */
+    private final ArrayDeque<Response> backlog = new ArrayDeque<>(0);
+
+    private final List<Runnable> withheldCredits = new ArrayList<>(0);
+    private long backlogBytes;
+    private int controlWeight;
+    private boolean closed;
+
+    ClientSession(FramedChannel channel, HostingContext context, List<ReplicaLoop> replicaLoops) {
+        this.channel = channel;
+        this.loop = channel.getLoop();
+        this.context = context;
+        this.replicaLoops = replicaLoops;
+        this.sources = new LoopSource[replicaLoops.size()];
+        channel.getConnection().setMaxFrameBytes(Limits.MAX_REQUEST_BYTES);
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        Request request = Request.parser().parseFrom(buffer, offset, length);
+        long requestId = request.getId();
+        if (requestId == 0) {
+            throw new IOException("a request has id=0");
+        }
+        int weight = AdmissionControl.getWeight(length);
+        switch (request.getBodyCase()) {
+            case PING -> send(Response.newBuilder()
+                    .setId(requestId)
+                    .setPing(Empty.getDefaultInstance())
+                    .build());
+            case RESOLVE, ADMIN -> dispatchToControlPlane(request, weight);
+            case BODY_NOT_SET -> send(Failures.createFailure(
+                    requestId, FailureCode.INVALID_ARGUMENT, "the request has no body that this node knows"));
+            default -> dispatchToGroup(request, weight);
+        }
+    }
+
+    @Override
+    public void onOversizedFrame(byte[] prefix, long frameBytes) throws IOException {
+        String message = "a request of " + frameBytes + " bytes exceeds the limit of " + Limits.MAX_REQUEST_BYTES;
+        CodedInputStream input = CodedInputStream.newInstance(prefix);
+        if (frameBytes > MAX_SKIPPED_FRAME_BYTES || input.readTag() != REQUEST_ID_TAG) {
+            throw new IOException(message);
+        }
+        send(Failures.createFailure(input.readUInt64(), FailureCode.LIMIT_EXCEEDED, message));
+    }
+
+    private void dispatchToGroup(Request request, int weight) {
+        long groupId = request.getGroupId();
+        if (groupId == 0 || ControlPlane.isCatalogGroup(groupId)) {
+            send(Failures.createFailure(
+                    request.getId(), FailureCode.INVALID_ARGUMENT, "group_id=" + groupId + " is not a namespace's"));
+            return;
+        }
+        LoopSource source = getSource(context.transport().getLoopIndex(groupId));
+        ReplicaLoop target = source.replicaLoop;
+        if (source.local) {
+            target.onRequest(request, weight, source);
+            return;
+        }
+        boolean streamControl = GroupRequests.isStreamControl(request);
+        long maxWeight = context.options().maxOpenRequests()
+                * (streamControl || AdmissionControl.isRenewal(request) ? 4L : 2L);
+        if (loop.tryPost(target.getLoop(), weight, maxWeight, () -> target.onRequest(request, weight, source))) {
+            return;
+        }
+        if (streamControl) {
+            channel.abort("a stream cannot be controlled, because the event loop of its group is behind");
+        } else {
+            send(Failures.createOverloaded(request.getId(), "the event loop of the group is behind"));
+        }
+    }
+
+    private LoopSource getSource(int loopIndex) {
+        LoopSource source = sources[loopIndex];
+        if (source == null) {
+            source = new LoopSource(replicaLoops.get(loopIndex));
+            sources[loopIndex] = source;
+        }
+        return source;
+    }
+
+    private void dispatchToControlPlane(Request request, int weight) {
+        Loop controlLoop = context.transport().getControlLoop();
+        Runnable task = () -> context.controlPlane().accept(plane -> handleOnControlLoop(plane, request, weight));
+        if (controlWeight < MAX_CONTROL_WEIGHT && loop.tryPost(controlLoop, weight, 2L * MAX_CONTROL_WEIGHT, task)) {
+            controlWeight += weight;
+        } else {
+            send(Failures.createOverloaded(request.getId(), "the node has too many open administrative requests"));
+        }
+    }
+
+    private void handleOnControlLoop(ControlPlane controlPlane, Request request, int weight) {
+        Loop controlLoop = context.transport().getControlLoop();
+        try {
+            controlPlane.onRequest(request, builder -> {
+                Response response = builder.setId(request.getId()).build();
+                controlLoop.post(loop, () -> {
+                    controlWeight -= weight;
+                    send(response);
+                });
+            });
+        } catch (RuntimeException e) {
+            if (context.transport().getLogThrottle().tryAcquire("control request", controlLoop.getNanoTime())) {
+                LOG.error("Cannot handle a {} request", request.getBodyCase(), e);
+            }
+            controlLoop.post(loop, () -> channel.abort(e.toString()));
+        }
+    }
+
+    private void send(Response response) {
+        if (closed) {
+            return;
+        }
+        if (isWritable()) {
+            channel.send(response);
+            return;
+        }
+        if (backlog.isEmpty()) {
+            channel.getConnection().setReading(false);
+        }
+        // A read has changed nothing, so its result can be withdrawn.
+        Response queued = backlogBytes >= MAX_BACKLOG_BYTES && (response.hasRange() || response.hasReadTxn())
+                ? Failures.createOverloaded(response.getId(), "the client does not read its responses fast enough")
+                : response;
+        backlog.add(queued);
+        backlogBytes += queued.getSerializedSize();
+    }
+
+    private boolean isWritable() {
+        return backlog.isEmpty() && channel.getConnection().isWritable();
+    }
+
+    @Override
+    public void onWritable() {
+        while (!backlog.isEmpty() && channel.getConnection().isWritable()) {
+            Response response = backlog.remove();
+            backlogBytes -= response.getSerializedSize();
+            channel.send(response);
+        }
+        if (backlog.isEmpty()) {
+            channel.getConnection().setReading(true);
+            withheldCredits.forEach(Runnable::run);
+            withheldCredits.clear();
+        }
+    }
+
+    @Override
+    public void onClosed(CloseCause cause, String detail) {
+        closed = true;
+        backlog.clear();
+        for (LoopSource source : sources) {
+            if (source != null) {
+                loop.post(source.replicaLoop.getLoop(), source::notifyClosed);
+            }
+        }
+    }
+
+    /**
+     * This connection on one replica loop. That loop cannot look at the send buffer, so it has a window of bytes, and
+     * gets them credited back once they have entered the buffer.
+     */
+    private final class LoopSource extends RequestSource {
+        private final ReplicaLoop replicaLoop;
+        private final boolean local;
+        private long uncreditedBytes;
+        private long unreportedBytes;
+
+        LoopSource(ReplicaLoop replicaLoop) {
+            this.replicaLoop = replicaLoop;
+            this.local = replicaLoop.getLoop().equals(loop);
+        }
+
+        @Override
+        void send(Response response) {
+            int responseBytes = response.getSerializedSize();
+            if (local) {
+                ClientSession.this.send(response);
+            } else {
+                replicaLoop.getLoop().post(loop, () -> ClientSession.this.send(response));
+            }
+            uncreditedBytes += responseBytes;
+            unreportedBytes += responseBytes;
+            if (unreportedBytes >= SEND_WINDOW_BYTES / 4) {
+                long reportedBytes = unreportedBytes;
+                unreportedBytes = 0;
+                replicaLoop.getLoop().post(loop, () -> grantCreditWhenWritable(reportedBytes));
+            }
+        }
+
+        /** Runs on the connection's loop. */
+        private void grantCreditWhenWritable(long creditBytes) {
+            Runnable grant = () -> loop.post(replicaLoop.getLoop(), () -> onCredit(creditBytes));
+            if (ClientSession.this.isWritable()) {
+                grant.run();
+            } else {
+                withheldCredits.add(grant);
+            }
+        }
+
+        private void onCredit(long creditBytes) {
+            boolean wasWritable = isWritable();
+            uncreditedBytes -= creditBytes;
+            if (!wasWritable && isWritable()) {
+                notifyWritable();
+            }
+        }
+
+        @Override
+        boolean isWritable() {
+            return uncreditedBytes < SEND_WINDOW_BYTES;
+        }
+
+        @Override
+        boolean isNode() {
+            return false;
+        }
+
+        @Override
+        void abort(String detail) {
+            replicaLoop.getLoop().post(loop, () -> channel.abort(detail));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the failure responses that the node itself sends. */
+final class Failures {
+    private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
+
+    private Failures() {}
+
+    static Response createFailure(long requestId, FailureCode code, String message) {
+        return createFailure(requestId, code, message, null);
+    }
+
+    static Response createFailure(long requestId, FailureCode code, String message, @Nullable Route route) {
+        Failure.Builder failure = Failure.newBuilder().setCode(code).setMessage(message);
+        if (route != null) {
+            failure.setRoute(route);
+        }
+        if (code == FailureCode.OVERLOADED) {
+            failure.setRetryDelayMillis(OVERLOAD_RETRY_DELAY_MILLIS);
+        }
+        return Response.newBuilder().setId(requestId).setFailure(failure).build();
+    }
+
+    static Response createOverloaded(long requestId, String message) {
+        return createFailure(requestId, FailureCode.OVERLOADED, message);
+    }
+}

@@ -1,0 +1,157 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.replication.Checkpoints;
+import io.viewstamp.replication.Replica;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.Snapshot;
+import io.viewstamp.storage.CheckpointReader;
+import io.viewstamp.storage.CheckpointReceiver;
+import io.viewstamp.storage.GroupStorage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoint files of one group, and when to write one. A checkpoint is due when the log is about as large as the
+ * previous checkpoint, which bounds both the write amplification and the log in memory by the size of the state.
+ */
+final class GroupCheckpoints implements Checkpoints {
+    private final HostedGroup group;
+    private final ReplicaLoop replicaLoop;
+    private final GroupStorage storage;
+    private final GroupLog log;
+    private boolean writing;
+    private long measuredOpNumber;
+    private long checkpointBytes;
+
+    /** Differs between replicas, so that the members of a group do not all write a checkpoint at the same moment. */
+    private double thresholdFactor;
+
+    GroupCheckpoints(HostedGroup group, ReplicaLoop replicaLoop, GroupStorage storage, GroupLog log) {
+        this.group = group;
+        this.replicaLoop = replicaLoop;
+        this.storage = storage;
+        this.log = log;
+        this.thresholdFactor = drawThresholdFactor(replicaLoop);
+    }
+
+    private static double drawThresholdFactor(ReplicaLoop replicaLoop) {
+        return replicaLoop.getLoop().getRandom().nextDouble(0.75, 1.25);
+    }
+
+    /** Starts a checkpoint or rewrites the group's records, if either is due. */
+    void maintain(Replica replica, GroupService service) {
+        if (writing) {
+            return;
+        }
+        long minLogBytes = replicaLoop.getContext().options().minCheckpointLogBytes();
+        long thresholdBytes = (long) (Math.max(minLogBytes, getCheckpointBytes()) * thresholdFactor);
+        if (log.isRewriteRequested()) {
+            // A rewrite copies the log again in every cycle of the WAL, so a checkpoint pays off earlier.
+            thresholdBytes = Math.max(minLogBytes / 8, getCheckpointBytes() / 2);
+        }
+        boolean due = replica.getLogBytesSinceCheckpoint() >= thresholdBytes
+                && replica.getCommitNumber() > log.getCheckpointOpNumber();
+        if (due && replicaLoop.tryStartCheckpoint()) {
+            writeCheckpoint(replica.getCommitNumber(), service);
+        } else if (!due && log.isRewriteRequested()) {
+            replica.rewriteStorage();
+        }
+    }
+
+    private long getCheckpointBytes() {
+        if (measuredOpNumber != log.getCheckpointOpNumber()) {
+            measuredOpNumber = log.getCheckpointOpNumber();
+            checkpointBytes = 0;
+            if (measuredOpNumber != 0) {
+                CheckpointReader reader = storage.openReader(measuredOpNumber);
+                checkpointBytes = reader.getSizeBytes();
+                reader.close();
+            }
+        }
+        return checkpointBytes;
+    }
+
+    private void writeCheckpoint(long opNumber, GroupService service) {
+        writing = true;
+        thresholdFactor = drawThresholdFactor(replicaLoop);
+        boolean started = false;
+        try {
+            Snapshot snapshot = service.takeSnapshot();
+            storage.writeCheckpoint(opNumber, snapshot::writeTo, () -> {
+                releaseSlot();
+                // A state transfer or a reset may have replaced the state in the meantime.
+                if (group.hasService(service)) {
+                    group.callReplica(replica -> replica.onCheckpointWritten(opNumber));
+                }
+            });
+            started = true;
+        } finally {
+            if (!started) {
+                releaseSlot();
+            }
+        }
+    }
+
+    /** Also called when the group is deleted, after which a running write never reports back. */
+    void releaseSlot() {
+        if (writing) {
+            writing = false;
+            replicaLoop.finishCheckpoint();
+        }
+    }
+
+    @Override
+    public void resetState() {
+        group.resetService();
+    }
+
+    @Override
+    public Reader openReader(long opNumber) {
+        CheckpointReader reader = storage.openReader(opNumber);
+        Consumer<Runnable> callbackRunner = group.createCallbackRunner();
+        return new Reader() {
+            @Override
+            public long getSizeBytes() {
+                return reader.getSizeBytes();
+            }
+
+            @Override
+            public void read(long offset, int length, Consumer<byte[]> callback) {
+                reader.read(offset, length, chunk -> callbackRunner.accept(() -> callback.accept(chunk)));
+            }
+
+            @Override
+            public void close() {
+                reader.close();
+            }
+        };
+    }
+
+    @Override
+    public Receiver openReceiver(long opNumber) {
+        CheckpointReceiver<GroupService> receiver = storage.openReceiver(opNumber, group::loadService);
+        Consumer<Runnable> callbackRunner = group.createCallbackRunner();
+        return new Receiver() {
+            @Override
+            public void write(byte[] chunk, Runnable onWritten) {
+                receiver.write(chunk, () -> callbackRunner.accept(onWritten));
+            }
+
+            @Override
+            public void finish(Consumer<@Nullable Runnable> callback) {
+                receiver.finish(service -> callbackRunner.accept(() -> callback.accept(
+                        service == null
+                                ? null
+                                : () -> {
+                                    receiver.accept();
+                                    group.setService(service);
+                                })));
+            }
+
+            @Override
+            public void close() {
+                receiver.close();
+            }
+        };
+    }
+}

@@ -1,0 +1,171 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Admits the requests to one local replica, and serves, redirects or parks each. A request is parked while the answer
+ * is about to change, so a client learns the outcome of a view change at once and without polling. Writes have their
+ * own queue, so reads and renewals do not wait for room in the log.
+ */
+final class GroupRequests {
+    private final HostedGroup group;
+    private final ReplicaLoop replicaLoop;
+    private final long maxParkNanos;
+    private final AdmissionControl.GroupAccount account = new AdmissionControl.GroupAccount();
+    private final Set<GroupCaller> callers = new LinkedHashSet<>();
+    private final ArrayDeque<ParkedRequest> parkedWrites = new ArrayDeque<>(0);
+    private final ArrayDeque<ParkedRequest> parkedReads = new ArrayDeque<>(0);
+    private boolean awaitingPrimary;
+    private long awaitingSinceNanos;
+
+    private record ParkedRequest(Request request, GroupCaller caller, long parkedNanos) {}
+
+    GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
+        this.group = group;
+        this.replicaLoop = replicaLoop;
+        this.maxParkNanos = TimeUnit.MILLISECONDS.toNanos(replicaLoop.getContext().options().maxParkMillis());
+    }
+
+    GroupCaller createCaller(RequestSource source) {
+        GroupCaller caller = new GroupCaller(source, this, replicaLoop.getAdmission(), account);
+        callers.add(caller);
+        source.getCallers().put(group.getGroupId(), caller);
+        return caller;
+    }
+
+    /** Returns true for a request that refers to a stream and has no response of its own. */
+    static boolean isStreamControl(Request request) {
+        return request.hasCancelStream() || request.hasRequestProgress();
+    }
+
+    void onRequest(Request request, int weight, GroupCaller caller) {
+        long requestId = request.getId();
+        if (isStreamControl(request)) {
+            onStreamControl(request, caller);
+            return;
+        }
+        if (caller.isOpen(requestId)) {
+            caller.getSource().abort("request id=" + requestId + " is already open");
+            return;
+        }
+        boolean admitted = request.hasWatch() || request.hasObserveLeader() || request.hasWatchGrants()
+                ? caller.tryOpenStream(requestId)
+                : caller.tryOpenRequest(requestId, weight, AdmissionControl.isRenewal(request));
+        if (!admitted) {
+            caller.getSource().send(Failures.createOverloaded(requestId, "the node has too many open requests"));
+            return;
+        }
+        if (request.hasLocatePrimary()) {
+            group.callReplica(replica -> replica.probePrimary());
+        }
+        ArrayDeque<ParkedRequest> queue = request.hasWrite() ? parkedWrites : parkedReads;
+        drainQueue(queue);
+        if (!queue.isEmpty() || !tryDispatch(request, caller, true)) {
+            queue.add(new ParkedRequest(request, caller, replicaLoop.getLoop().getNanoTime()));
+        }
+    }
+
+    private void onStreamControl(Request request, GroupCaller caller) {
+        if (!caller.isOpenStream(request.getId())) {
+            return;
+        }
+        if (request.hasCancelStream()) {
+            caller.finish(request.getId());
+        }
+        drainQueue(parkedReads);
+        group.callServingService(service -> service.handle(request, caller));
+    }
+
+    /** Returns false if the request should wait, which it never does unless {@code mayPark}. */
+    private boolean tryDispatch(Request request, GroupCaller caller, boolean mayPark) {
+        long requestId = request.getId();
+        boolean serving = group.isServing();
+        if (!serving && mayPark && isPrimaryExpected()) {
+            return false;
+        }
+        if (request.hasLocatePrimary()) {
+            caller.send(Response.newBuilder().setId(requestId).setRoute(group.getRoute()).build());
+        } else if (!serving) {
+            caller.send(replicaLoop.createRedirect(requestId, group.getGroupId(), group.getRoute()));
+        } else if (request.hasWrite() && !group.isAcceptingWrites()) {
+            if (mayPark) {
+                return false;
+            }
+            caller.send(Failures.createOverloaded(requestId, "the log of the group is full"));
+        } else {
+            group.handleRequest(request, caller);
+        }
+        return true;
+    }
+
+    /** A replica that has long been without a primary may be cut off, and must not hold up every client. */
+    private boolean isPrimaryExpected() {
+        if (!group.isBetweenPrimaries()) {
+            awaitingPrimary = false;
+            return false;
+        }
+        long nowNanos = replicaLoop.getLoop().getNanoTime();
+        if (!awaitingPrimary) {
+            awaitingPrimary = true;
+            awaitingSinceNanos = nowNanos;
+        }
+        return nowNanos - awaitingSinceNanos < maxParkNanos;
+    }
+
+    boolean hasParkedRequests() {
+        return !parkedWrites.isEmpty() || !parkedReads.isEmpty();
+    }
+
+    /** Dispatches the parked requests that can proceed or have waited too long. */
+    void resume() {
+        awaitingPrimary = awaitingPrimary && group.isBetweenPrimaries();
+        drainQueue(parkedReads);
+        drainQueue(parkedWrites);
+    }
+
+    private void drainQueue(ArrayDeque<ParkedRequest> queue) {
+        while (!queue.isEmpty()) {
+            ParkedRequest parked = queue.remove();
+            boolean mayPark = replicaLoop.getLoop().getNanoTime() - parked.parkedNanos < maxParkNanos;
+            if (parked.caller.isOpen(parked.request.getId()) && !tryDispatch(parked.request, parked.caller, mayPark)) {
+                queue.addFirst(parked);
+                return;
+            }
+        }
+    }
+
+    void onCallerWritable(GroupCaller caller) {
+        group.callServingService(service -> service.onCallerWritable(caller));
+    }
+
+    void onCallerClosed(GroupCaller caller) {
+        removeCaller(caller);
+        caller.finishAll(_ -> null);
+        group.callServingService(service -> service.onCallerClosed(caller));
+    }
+
+    private void removeCaller(GroupCaller caller) {
+        callers.remove(caller);
+        caller.getSource().getCallers().remove(group.getGroupId());
+    }
+
+    /** Ends every open request without the service's help, and so without knowing which writes reached the log. */
+    void abortAll(String reason) {
+        parkedWrites.clear();
+        parkedReads.clear();
+        for (GroupCaller caller : List.copyOf(callers)) {
+            removeCaller(caller);
+            caller.finishAll(requestId -> Failures.createFailure(
+                    requestId,
+                    caller.isOpenStream(requestId) ? FailureCode.NOT_PRIMARY : FailureCode.OUTCOME_UNKNOWN,
+                    reason));
+        }
+    }
+}

@@ -1,0 +1,480 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.Checkpoints;
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.replication.Replica;
+import io.viewstamp.replication.ReplicaHost;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.replication.ReplicaStorage;
+import io.viewstamp.replication.StoredReplica;
+import io.viewstamp.replication.ViewstampedReplica;
+import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.NamespaceService;
+import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.storage.GroupStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects one replica to its service, storage and peers. Every call into the replica or the service passes through
+ * this class, so an exception from either discards both, and they are rebuilt from the durable state.
+ */
+final class HostedGroup implements ReplicaHost, ServiceContext {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+
+    private final long groupId;
+    private final ReplicaLoop replicaLoop;
+    private final Loop loop;
+    private final HostingContext context;
+    private final GroupStorage storage;
+    private final GroupLog log;
+    private final GroupCheckpoints checkpoints;
+    private final GroupRequests requests;
+    private final StatusLog statusLog;
+    private final Backoff rebuildBackoff = new Backoff(TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.MINUTES.toNanos(1));
+    private final Runnable flushTask = this::flush;
+
+    /** The nodes that this replica has exchanged messages with; a learner is in no configuration. */
+    private final Set<String> contacts = new HashSet<>();
+
+    // Both are null before the start, after a failure and after the deletion.
+    private @Nullable Replica replica;
+    private @Nullable GroupService service;
+
+    private @Nullable ReplicaReport report;
+    private long notifiedSequence;
+    private boolean serving;
+    private boolean statusChanged;
+    private boolean flushDeferred;
+    private boolean deleted;
+
+    HostedGroup(long groupId, ReplicaLoop replicaLoop) {
+        this.groupId = groupId;
+        this.replicaLoop = replicaLoop;
+        this.loop = replicaLoop.getLoop();
+        this.context = replicaLoop.getContext();
+        this.storage = context.storage().openGroup(groupId, loop);
+        this.log = new GroupLog(storage, replicaLoop.getDurability(), this::onDurable);
+        this.checkpoints = new GroupCheckpoints(this, replicaLoop, storage, log);
+        this.requests = new GroupRequests(this, replicaLoop);
+        this.statusLog = new StatusLog(context.nodeName(), groupId);
+    }
+
+    long getGroupId() {
+        return groupId;
+    }
+
+    GroupRequests getRequests() {
+        return requests;
+    }
+
+    GroupLog getLog() {
+        return log;
+    }
+
+    /** Starts a replica with the initial state, in place of the current one if there is any. */
+    void start(Function<ReplicaHost, Replica> factory) {
+        closeReplica();
+        resetService();
+        launchReplica(factory);
+    }
+
+    /** @param restored the state of the stored checkpoint, or null if there is none */
+    void restart(StoredReplica stored, @Nullable GroupService restored) {
+        log.setStoredState(stored);
+        if (restored == null) {
+            resetService();
+        } else {
+            service = restored;
+        }
+        launchReplica(host -> ViewstampedReplica.restart(host, stored));
+    }
+
+    private void launchReplica(Function<ReplicaHost, Replica> factory) {
+        try {
+            replica = factory.apply(this);
+            notifiedSequence = 0;
+            onStatusChanged();
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    /** Returns true if a learner for {@code configuration} may replace the current replica. */
+    boolean isRetiredBefore(Configuration configuration) {
+        return replica != null
+                && report != null
+                && (report.status() == ReplicaStatus.RETIRING || report.status() == ReplicaStatus.RETIRED)
+                && configuration.epoch() >= report.configuration().epoch();
+    }
+
+    void delete() {
+        callServingService(GroupService::stopServing);
+        deleted = true;
+        closeReplica();
+        requests.abortAll("group " + groupId + " is deleted");
+        checkpoints.releaseSlot();
+        storage.delete();
+    }
+
+    private void closeReplica() {
+        Replica closing = replica;
+        replica = null;
+        service = null;
+        serving = false;
+        contacts.clear();
+        if (closing != null) {
+            try {
+                closing.close();
+            } catch (RuntimeException e) {
+                LOG.warn("Cannot close the replica of group {} on {}", groupId, context.nodeName(), e);
+            }
+        }
+    }
+
+    private void fail(Throwable cause) {
+        long delayNanos = rebuildBackoff.getNextDelayNanos(loop.getNanoTime());
+        LOG.error(
+                "The replica of group {} on {} failed, and is rebuilt from its durable state in {} ms",
+                groupId,
+                context.nodeName(),
+                TimeUnit.NANOSECONDS.toMillis(delayNanos),
+                cause);
+        closeReplica();
+        requests.abortAll("the replica of group " + groupId + " on node " + context.nodeName() + " failed");
+        if (report != null) {
+            report = convertToRecovering(report);
+            statusChanged = true;
+            requestFlush();
+        }
+        loop.schedule(delayNanos, () -> log.awaitDurable(this::rebuild));
+        context.observer().onReplicaFailed(groupId, cause);
+    }
+
+    private static ReplicaReport convertToRecovering(ReplicaReport last) {
+        return new ReplicaReport(
+                last.configuration(),
+                ReplicaStatus.RECOVERING,
+                last.view(),
+                last.lastNormalView(),
+                last.primary(),
+                false,
+                last.opNumber(),
+                last.commitNumber(),
+                last.stateLost(),
+                last.declaredLost(),
+                List.of());
+    }
+
+    private void rebuild() {
+        StoredReplica stored = log.getStoredState();
+        if (deleted) {
+            return;
+        }
+        if (stored == null) {
+            delete();
+            replicaLoop.removeGroup(groupId);
+        } else if (stored.checkpointOpNumber() == 0) {
+            restart(stored, null);
+        } else {
+            storage.loadCheckpoint(stored.checkpointOpNumber(), this::loadService, restored -> {
+                if (!deleted) {
+                    restart(stored, restored);
+                }
+            });
+        }
+    }
+
+    boolean isRunning() {
+        return replica != null;
+    }
+
+    /** Runs {@code action} unless the replica is stopped. Never called from within the replica or the service. */
+    void callReplica(Consumer<Replica> action) {
+        if (replica == null) {
+            return;
+        }
+        try {
+            action.accept(replica);
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    /** As {@link #callReplica}, for the service in any status. */
+    void callService(Consumer<GroupService> action) {
+        callReplica(_ -> action.accept(getService()));
+    }
+
+    void callServingService(Consumer<GroupService> action) {
+        if (serving) {
+            callService(action);
+        }
+    }
+
+    /** Returns a runner for the current replica's storage callbacks, which discards them once that replica is gone. */
+    Consumer<Runnable> createCallbackRunner() {
+        int failureCount = rebuildBackoff.getTotalCount();
+        return callback -> {
+            if (failureCount == rebuildBackoff.getTotalCount()) {
+                callReplica(_ -> callback.run());
+            }
+        };
+    }
+
+    private GroupService getService() {
+        return Objects.requireNonNull(service);
+    }
+
+    boolean hasService(GroupService candidate) {
+        return candidate.equals(service);
+    }
+
+    void setService(GroupService service) {
+        if (serving) {
+            throw new IllegalStateException("the state of group " + groupId + " is replaced while it is serving");
+        }
+        this.service = service;
+    }
+
+    void resetService() {
+        setService(NamespaceService.create(this, context.options().namespace()));
+    }
+
+    /** May run on any thread. */
+    GroupService loadService(InputStream content) throws IOException {
+        return NamespaceService.restore(this, content, context.options().namespace());
+    }
+
+    void handleRequest(Request request, Caller caller) {
+        try {
+            getService().handle(request, caller);
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    void onMessage(String sender, Envelope envelope) {
+        contacts.add(sender);
+        callReplica(running -> running.onMessage(sender, envelope));
+        resumeParkedRequests();
+    }
+
+    private void onDurable(long sequence) {
+        if (sequence > notifiedSequence) {
+            notifiedSequence = sequence;
+            callReplica(running -> running.onDurable(sequence));
+            resumeParkedRequests();
+        }
+    }
+
+    void onPeerConnected(String node) {
+        if (report != null
+                && (contacts.contains(node)
+                        || report.configuration().members().contains(node)
+                        || report.configuration().previousMembers().contains(node))) {
+            callReplica(running -> running.onPeerConnected(node));
+        }
+    }
+
+    void onReachabilityChanged() {
+        callReplica(Replica::onReachabilityChanged);
+        requests.resume();
+    }
+
+    void tick() {
+        callReplica(running -> {
+            running.tick();
+            if (serving) {
+                getService().tick();
+            }
+            checkpoints.maintain(running, getService());
+        });
+        resumeParkedRequests();
+    }
+
+    /** Keeps the connections between all members open, so that a view change does not begin with a handshake. */
+    void keepMembersConnected() {
+        if (report != null && report.status() != ReplicaStatus.RETIRED) {
+            for (String member : report.configuration().members()) {
+                if (!member.equals(context.nodeName()) && isReachable(member)) {
+                    context.transport().keepConnected(loop, member);
+                }
+            }
+        }
+    }
+
+    private void resumeParkedRequests() {
+        if (requests.hasParkedRequests()) {
+            requestFlush();
+        }
+    }
+
+    private void flush() {
+        if (statusChanged) {
+            statusChanged = false;
+            publishStatus();
+        }
+        requests.resume();
+        flushDeferred = false;
+        callReplica(Replica::flush);
+    }
+
+    private void publishStatus() {
+        HostedReplica hosted = describe();
+        if (hosted != null && !deleted) {
+            statusLog.logChange(hosted.report());
+            context.observer().onReplicaChanged(groupId, hosted.report());
+            replicaLoop.callControlPlane(controlPlane -> controlPlane.onReplicaChanged(hosted));
+        }
+    }
+
+    /** Returns null if no replica of this group has started yet. */
+    @Nullable
+    HostedReplica describe() {
+        NamespaceInfo[] info = {NamespaceInfo.getDefaultInstance()};
+        callReplica(running -> {
+            report = running.getReport();
+            info[0] = getService().getInfo();
+        });
+        return report == null ? null : new HostedReplica(groupId, report, info[0]);
+    }
+
+    boolean isServing() {
+        return serving;
+    }
+
+    boolean isAcceptingWrites() {
+        return replica != null && replica.isAcceptingCommands() && !replicaLoop.isStorageBacklogged();
+    }
+
+    /** Returns true while this member expects to learn of a new primary, which may be itself. */
+    boolean isBetweenPrimaries() {
+        if (serving || report == null) {
+            return false;
+        }
+        return switch (report.status()) {
+            case VIEW_CHANGE, TRANSITIONING -> true;
+            case NORMAL -> report.primary().equals(context.nodeName()) || !isReachable(report.primary());
+            case RECOVERING, LEARNER, RETIRING, RETIRED -> false;
+        };
+    }
+
+    @Override
+    public Route getRoute() {
+        return context.routes().getRoute(groupId, report);
+    }
+
+    @Override
+    public long submit(byte[] command) {
+        return Objects.requireNonNull(replica).submit(command);
+    }
+
+    @Override
+    public void confirmPrimary(Runnable action) {
+        Objects.requireNonNull(replica).confirmPrimary(action);
+    }
+
+    @Override
+    public String getNodeName() {
+        return context.nodeName();
+    }
+
+    @Override
+    public long getNanoTime() {
+        return loop.getNanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return loop.getRandom();
+    }
+
+    @Override
+    public ReplicaStorage getStorage() {
+        return log;
+    }
+
+    @Override
+    public Checkpoints getCheckpoints() {
+        return checkpoints;
+    }
+
+    @Override
+    public void send(String node, Envelope envelope) {
+        contacts.add(node);
+        context.transport().sendReplicationMessage(loop, node, groupId, envelope);
+    }
+
+    @Override
+    public boolean isReachable(String node) {
+        return replicaLoop.isReachable(node);
+    }
+
+    @Override
+    public void requestFlush() {
+        if (!flushDeferred) {
+            flushDeferred = true;
+            loop.defer(flushTask);
+        }
+    }
+
+    @Override
+    public void execute(long opNumber, byte[] command) {
+        context.observer().onCommandExecuted(groupId, opNumber, command);
+        getService().apply(opNumber, command);
+    }
+
+    @Override
+    public void onServingChanged(boolean nowServing) {
+        serving = nowServing;
+        statusChanged = true;
+        requestFlush();
+        if (nowServing) {
+            getService().startServing();
+        } else {
+            getService().stopServing();
+        }
+    }
+
+    @Override
+    public void onStatusChanged() {
+        if (replica != null) {
+            report = replica.getReport();
+        }
+        statusChanged = true;
+        requestFlush();
+    }
+
+    @Override
+    public void onSuperseded() {
+        context.exitHandler()
+                .accept("another process has recovered group " + groupId + " as node " + context.nodeName()
+                        + "; make sure that only one process uses this node name, then restart");
+    }
+
+    @Override
+    public void onEvent(ProtocolEvent event) {
+        context.observer().onProtocolEvent(groupId, event);
+    }
+}

@@ -1,0 +1,25 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.server.ControlPlane;
+import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.transport.Transport;
+import io.viewstamp.storage.Storage;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * What all loops of one run of the node share.
+ *
+ * @param controlPlane runs an action on the control plane, as soon as that has started; for the control loop only
+ * @param exitHandler ends the process with a message; any thread may call it
+ */
+record HostingContext(
+        String nodeName,
+        NodeOptions options,
+        NodeObserver observer,
+        Transport transport,
+        Storage storage,
+        RouteTable routes,
+        Consumer<Consumer<ControlPlane>> controlPlane,
+        Consumer<String> exitHandler) {}

@@ -1,0 +1,39 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.Response;
+import io.viewstamp.server.transport.Loop;
+import java.util.function.Consumer;
+
+/** One unary request from this node's control plane. */
+final class LocalCall extends RequestSource {
+    private final Loop replicaLoop;
+    private final Loop controlLoop;
+    private final Consumer<Response> callback;
+
+    LocalCall(Loop replicaLoop, Loop controlLoop, Consumer<Response> callback) {
+        this.replicaLoop = replicaLoop;
+        this.controlLoop = controlLoop;
+        this.callback = callback;
+    }
+
+    @Override
+    void send(Response response) {
+        replicaLoop.post(controlLoop, () -> callback.accept(response));
+        replicaLoop.defer(this::notifyClosed);
+    }
+
+    @Override
+    boolean isWritable() {
+        return true;
+    }
+
+    @Override
+    boolean isNode() {
+        return true;
+    }
+
+    @Override
+    void abort(String detail) {
+        throw new IllegalStateException(detail);
+    }
+}

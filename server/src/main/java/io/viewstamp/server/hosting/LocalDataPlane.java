@@ -1,0 +1,266 @@
+package io.viewstamp.server.hosting;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.replication.Replica;
+import io.viewstamp.replication.ViewstampedReplica;
+import io.viewstamp.server.DataPlane;
+import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries the control plane's calls to the loops that own the groups, and their results back. */
+final class LocalDataPlane implements DataPlane {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalDataPlane.class);
+
+    private final HostingContext context;
+    private final NodeRuntime runtime;
+    private final Transport transport;
+    private final Loop controlLoop;
+    private final List<ReplicaLoop> replicaLoops;
+    private final DurabilityQueue durability;
+    private final Set<String> unreachableNodes = new HashSet<>();
+
+    LocalDataPlane(
+            HostingContext context, NodeRuntime runtime, List<ReplicaLoop> replicaLoops, DurabilityQueue durability) {
+        this.context = context;
+        this.runtime = runtime;
+        this.transport = context.transport();
+        this.controlLoop = transport.getControlLoop();
+        this.replicaLoops = replicaLoops;
+        this.durability = durability;
+    }
+
+    @Override
+    public long getNanoTime() {
+        return runtime.getNanoTime();
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return runtime.getWallClockMicros();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return controlLoop.getRandom();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable action) {
+        controlLoop.schedule(delayNanos, action);
+    }
+
+    @Override
+    public void setClusterId(long clusterId) {
+        transport.setClusterId(clusterId);
+    }
+
+    @Override
+    public void storeRecord(String key, byte @Nullable [] value, Runnable onDurable) {
+        long sequence = value == null
+                ? context.storage().deleteNodeRecord(key)
+                : context.storage().putNodeRecord(key, value);
+        durability.await(sequence, _ -> onDurable.run());
+    }
+
+    @Override
+    public void setPeerAddress(String node, String address) {
+        transport.setAddress(node, address);
+    }
+
+    @Override
+    public void sendControlMessage(String node, byte[] message) {
+        transport.sendControlMessage(node, message);
+    }
+
+    @Override
+    public void sendControlMessageToAddress(String address, byte[] message) {
+        transport.sendControlMessageToAddress(address, message);
+    }
+
+    @Override
+    public void setReachable(String node, boolean reachable) {
+        if (!(reachable ? unreachableNodes.remove(node) : unreachableNodes.add(node))) {
+            return;
+        }
+        if (reachable) {
+            transport.retryConnections(node);
+        }
+        for (ReplicaLoop replicaLoop : replicaLoops) {
+            controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setReachable(node, reachable));
+        }
+    }
+
+    @Override
+    public long getSyncStallNanos() {
+        return context.storage().getSyncAgeNanos();
+    }
+
+    @Override
+    public long getLoopStallNanos() {
+        return replicaLoops.stream().mapToLong(ReplicaLoop::getStallNanos).max().orElseThrow();
+    }
+
+    @Override
+    public void setRoute(Route route) {
+        context.routes().put(route);
+    }
+
+    private void postToOwner(long groupId, Consumer<ReplicaLoop> action) {
+        ReplicaLoop owner = replicaLoops.get(transport.getLoopIndex(groupId));
+        controlLoop.post(owner.getLoop(), () -> action.accept(owner));
+    }
+
+    private void postToReplica(long groupId, Consumer<Replica> action) {
+        postToOwner(groupId, owner -> callReplica(owner, groupId, action));
+    }
+
+    private static void callReplica(ReplicaLoop owner, long groupId, Consumer<Replica> action) {
+        HostedGroup group = owner.findGroup(groupId);
+        if (group != null) {
+            group.callReplica(action);
+        }
+    }
+
+    /** Calls back once the replica's next flush is durable. A replica that has failed may not have written at all. */
+    private void awaitDurable(ReplicaLoop owner, long groupId, Runnable onDurable) {
+        owner.getLoop().defer(() -> {
+            HostedGroup group = owner.findGroup(groupId);
+            if (group == null) {
+                owner.getLoop().post(controlLoop, onDurable);
+            } else if (group.isRunning()) {
+                group.getLog().awaitDurable(() -> owner.getLoop().post(controlLoop, onDurable));
+            }
+        });
+    }
+
+    @Override
+    public void startInitialReplica(long groupId, Configuration configuration, Runnable onDurable) {
+        postToOwner(groupId, owner -> {
+            HostedGroup group = owner.tryAddGroup(groupId);
+            if (group != null) {
+                group.start(host -> ViewstampedReplica.startInitial(host, configuration));
+            }
+            awaitDurable(owner, groupId, onDurable);
+        });
+    }
+
+    @Override
+    public void startLearner(long groupId, Configuration configuration) {
+        postToOwner(groupId, owner -> {
+            HostedGroup existing = owner.findGroup(groupId);
+            HostedGroup group =
+                    existing != null && existing.isRetiredBefore(configuration) ? existing : owner.tryAddGroup(groupId);
+            if (group != null) {
+                group.start(host -> ViewstampedReplica.startLearner(host, configuration));
+            }
+        });
+    }
+
+    @Override
+    public void startRecoveringReplica(long groupId, Configuration configuration) {
+        postToOwner(groupId, owner -> {
+            HostedGroup group = owner.tryAddGroup(groupId);
+            if (group != null) {
+                group.start(host -> ViewstampedReplica.startRecovering(host, configuration));
+            } else {
+                callReplica(owner, groupId, replica -> replica.onConfigurationAnnounced(configuration));
+            }
+        });
+    }
+
+    @Override
+    public void announceConfiguration(long groupId, Configuration configuration) {
+        postToReplica(groupId, replica -> replica.onConfigurationAnnounced(configuration));
+    }
+
+    @Override
+    public void deleteGroup(long groupId) {
+        context.routes().remove(groupId);
+        postToOwner(groupId, owner -> owner.deleteGroup(groupId));
+    }
+
+    @Override
+    public void requestReconfiguration(long groupId, long expectedEpoch, List<String> members) {
+        postToReplica(groupId, replica -> {
+            try {
+                replica.requestReconfiguration(expectedEpoch, members);
+            } catch (IllegalArgumentException e) {
+                if (transport.getLogThrottle().tryAcquire("reconfiguration", runtime.getNanoTime())) {
+                    LOG.warn("Cannot reconfigure group {}: {}", groupId, e.getMessage());
+                }
+            }
+        });
+    }
+
+    @Override
+    public void transferPrimary(long groupId, String node) {
+        postToReplica(groupId, replica -> replica.transferPrimary(node));
+    }
+
+    @Override
+    public void declareLost(long groupId, long epoch, String node, Runnable onDurable) {
+        postToOwner(groupId, owner -> {
+            callReplica(owner, groupId, replica -> replica.declareLost(epoch, node));
+            awaitDurable(owner, groupId, onDurable);
+        });
+    }
+
+    @Override
+    public void collectReports(Consumer<List<HostedReplica>> callback) {
+        List<HostedReplica> replicas = new ArrayList<>();
+        AtomicInteger remainingCount = new AtomicInteger(replicaLoops.size());
+        for (ReplicaLoop replicaLoop : replicaLoops) {
+            controlLoop.post(replicaLoop.getLoop(), () -> {
+                List<HostedReplica> described = replicaLoop.describeReplicas();
+                replicaLoop.getLoop().post(controlLoop, () -> {
+                    replicas.addAll(described);
+                    if (remainingCount.decrementAndGet() == 0) {
+                        replicas.sort(Comparator.comparingLong(HostedReplica::groupId));
+                        callback.accept(replicas);
+                    }
+                });
+            });
+        }
+    }
+
+    @Override
+    public void exportKeys(
+            long groupId, ByteString fromKey, int maxBytes, Consumer<@Nullable List<KeyValue>> callback) {
+        postToOwner(groupId, owner -> {
+            AtomicReference<@Nullable List<KeyValue>> keys = new AtomicReference<>();
+            HostedGroup group = owner.findGroup(groupId);
+            if (group != null) {
+                group.callService(service -> keys.set(service.exportKeys(fromKey, maxBytes)));
+            }
+            owner.getLoop().post(controlLoop, () -> callback.accept(keys.get()));
+        });
+    }
+
+    @Override
+    public void callLocalGroup(Request request, Consumer<Response> callback) {
+        postToOwner(
+                request.getGroupId(),
+                owner -> owner.onRequest(
+                        request,
+                        AdmissionControl.getWeight(request.getSerializedSize()),
+                        new LocalCall(owner.getLoop(), controlLoop, callback)));
+    }
+}

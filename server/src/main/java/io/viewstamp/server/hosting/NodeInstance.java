@@ -1,0 +1,254 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.StoredReplica;
+import io.viewstamp.server.ControlPlane;
+import io.viewstamp.server.DataPlane;
+import io.viewstamp.server.NodeIdentity;
+import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.runtime.Network;
+import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.transport.ChannelListener;
+import io.viewstamp.server.transport.FramedChannel;
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.Transport;
+import io.viewstamp.server.transport.TransportListener;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.storage.Storage;
+import io.viewstamp.storage.StoredGroup;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a node, from an opened storage to its failure or stop. Nothing in memory outlives it. Methods are called
+ * on the control loop unless they say otherwise.
+ */
+public final class NodeInstance {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeInstance.class);
+    private static final int MAX_FORWARDED_MESSAGE_COUNT = 65_536;
+
+    private final NodeRuntime runtime;
+    private final Supervisor supervisor;
+    private final Transport transport;
+    private final HostingContext context;
+    private final List<ReplicaLoop> replicaLoops = new ArrayList<>();
+    private final DurabilityQueue controlDurability;
+    private final LocalDataPlane dataPlane;
+    private final List<Consumer<ControlPlane>> callsBeforeStart = new ArrayList<>();
+    private @Nullable ControlPlane controlPlane;
+    private Network.@Nullable Listener listener;
+
+    /** Learns how the run goes. Any thread may call it. */
+    public interface Supervisor {
+        void onListening();
+
+        void onListenFailed(IOException cause);
+
+        void onInternalError(Throwable cause);
+
+        void onExitRequired(String message);
+    }
+
+    public NodeInstance(
+            NodeIdentity identity,
+            NodeOptions options,
+            NodeRuntime runtime,
+            NodeObserver observer,
+            Storage storage,
+            Supervisor supervisor) {
+        this.runtime = runtime;
+        this.supervisor = supervisor;
+        Transport.Settings settings = new Transport.Settings(
+                identity.name(),
+                identity.advertisedAddress(),
+                options.maxPeerQueueBytes(),
+                options.bulkBytesPerSecond());
+        transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);
+        context = new HostingContext(
+                identity.name(),
+                options,
+                observer,
+                transport,
+                storage,
+                new RouteTable(transport),
+                this::callControlPlane,
+                supervisor::onExitRequired);
+        for (Loop loop : transport.getReplicaLoops()) {
+            replicaLoops.add(new ReplicaLoop(loop, context));
+        }
+        controlDurability = new DurabilityQueue(transport.getControlLoop());
+        dataPlane = new LocalDataPlane(context, runtime, replicaLoops, controlDurability);
+    }
+
+    private ControlPlane getControlPlane() {
+        return Objects.requireNonNull(controlPlane);
+    }
+
+    private void callControlPlane(Consumer<ControlPlane> action) {
+        if (controlPlane == null) {
+            callsBeforeStart.add(action);
+        } else {
+            action.accept(controlPlane);
+        }
+    }
+
+    private ReplicaLoop getOwner(long groupId) {
+        return replicaLoops.get(transport.getLoopIndex(groupId));
+    }
+
+    /** Restarts the stored replicas in parallel, then starts the control plane, then accepts connections. */
+    public void start(Storage.Opened opened, Function<DataPlane, ControlPlane> controlPlaneFactory) {
+        AtomicInteger remainingCount = new AtomicInteger(opened.groups().size() + 1);
+        Runnable onStepDone = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                transport.getControlLoop().execute(() -> dataPlane.collectReports(replicas -> {
+                    controlPlane = controlPlaneFactory.apply(dataPlane);
+                    controlPlane.start(opened.nodeRecords(), replicas);
+                    callsBeforeStart.forEach(this::callControlPlane);
+                    callsBeforeStart.clear();
+                    listen();
+                }));
+            }
+        };
+        for (StoredGroup stored : opened.groups()) {
+            ReplicaLoop owner = getOwner(stored.groupId());
+            owner.getLoop().execute(() -> restartGroup(owner, stored, onStepDone));
+        }
+        onStepDone.run();
+    }
+
+    private void restartGroup(ReplicaLoop owner, StoredGroup stored, Runnable onRestarted) {
+        HostedGroup group = Objects.requireNonNull(owner.tryAddGroup(stored.groupId()));
+        runtime.getBlockingExecutor().execute(() -> {
+            LoadedGroup loaded = loadGroup(group, stored);
+            owner.getLoop().execute(() -> {
+                group.restart(loaded.stored, loaded.service);
+                onRestarted.run();
+            });
+        });
+    }
+
+    private record LoadedGroup(StoredReplica stored, @Nullable GroupService service) {}
+
+    /** Blocks. */
+    private LoadedGroup loadGroup(HostedGroup group, StoredGroup stored) {
+        try {
+            return new LoadedGroup(
+                    new StoredReplica(
+                            StoredReplica.Condition.valueOf(stored.condition().name()),
+                            stored.metadata(),
+                            stored.checkpointOpNumber(),
+                            stored.entries(),
+                            stored.commitNumber()),
+                    stored.checkpointOpNumber() == 0
+                            ? null
+                            : context.storage().readCheckpoint(stored.groupId(), group::loadService));
+        } catch (IOException | RuntimeException e) {
+            LOG.error("Cannot load the checkpoint of group {}, so it recovers from other members", stored.groupId(), e);
+            return new LoadedGroup(
+                    new StoredReplica(StoredReplica.Condition.CORRUPT, stored.metadata(), 0, List.of(), 0), null);
+        }
+    }
+
+    private void listen() {
+        try {
+            listener = transport.listen();
+            supervisor.onListening();
+        } catch (IOException e) {
+            supervisor.onListenFailed(e);
+        }
+    }
+
+    /** Called on the WAL's thread. */
+    public void onDurable(long writeSequence) {
+        for (ReplicaLoop replicaLoop : replicaLoops) {
+            replicaLoop.getDurability().onDurable(writeSequence);
+        }
+        controlDurability.onDurable(writeSequence);
+    }
+
+    /** Any thread, after {@link #start}. */
+    public void onRewriteRequested(long groupId) {
+        ReplicaLoop owner = getOwner(groupId);
+        owner.getLoop().execute(() -> {
+            HostedGroup group = owner.findGroup(groupId);
+            if (group != null) {
+                group.getLog().requestRewrite();
+            }
+        });
+    }
+
+    /** Hands this node's primaries to other members. {@code onDone} never runs if this instance stops first. */
+    public void handOver(Runnable onDone) {
+        if (controlPlane == null) {
+            onDone.run();
+        } else {
+            transport.getControlLoop().execute(() -> getControlPlane().handOver(onDone));
+        }
+    }
+
+    /** Closes the port and all connections. Runs {@code onStopped}, on any loop, once no loop uses the storage. */
+    public void stop(Runnable onStopped) {
+        if (listener != null) {
+            listener.close();
+        }
+        List<Loop> loops = new ArrayList<>(transport.getReplicaLoops());
+        loops.add(transport.getControlLoop());
+        AtomicInteger remainingCount = new AtomicInteger(loops.size());
+        for (Loop loop : loops) {
+            loop.stop(() -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                    onStopped.run();
+                }
+            });
+        }
+    }
+
+    /** Passes what arrives on connections to the control plane and the replica loops. */
+    private final class Dispatcher implements TransportListener {
+        @Override
+        public void onControlMessage(String node, byte[] message) {
+            getControlPlane().onControlMessage(node, message);
+        }
+
+        @Override
+        public void onControlConnected(String node, String address, long clusterId) {
+            getControlPlane().onPeerConnected(node, address, clusterId);
+        }
+
+        @Override
+        public void onControlRefused(String node) {
+            getControlPlane().onPeerRefused(node);
+        }
+
+        @Override
+        public void onReplicationMessage(Loop loop, String node, long groupId, Envelope envelope) throws IOException {
+            ReplicaLoop owner = getOwner(groupId);
+            if (owner.getLoop().equals(loop)) {
+                owner.onMessage(node, groupId, envelope);
+            } else if (!loop.tryPost(
+                    owner.getLoop(), 1, MAX_FORWARDED_MESSAGE_COUNT, () -> owner.onMessage(node, groupId, envelope))) {
+                throw new IOException("the event loop of group " + groupId + " is behind");
+            }
+        }
+
+        @Override
+        public void onReplicationConnected(Loop loop, String node) {
+            replicaLoops.get(loop.getIndex()).onPeerConnected(node);
+        }
+
+        @Override
+        public ChannelListener onClientConnected(FramedChannel channel) {
+            return new ClientSession(channel, context, replicaLoops);
+        }
+    }
+}

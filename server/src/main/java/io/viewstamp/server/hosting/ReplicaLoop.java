@@ -1,0 +1,209 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.server.ControlPlane;
+import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.transport.Loop;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of one loop, and what they share: one timer, the admission limit and the checkpoint slots. */
+final class ReplicaLoop {
+    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int TICKS_PER_KEEPALIVE = 50;
+    private static final long UNKNOWN_GROUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int MAX_UNKNOWN_GROUP_COUNT = 1024;
+    private static final long MAX_PENDING_STORAGE_BYTES = 128L * 1024 * 1024;
+
+    private final Loop loop;
+    private final HostingContext context;
+    private final DurabilityQueue durability;
+    private final AdmissionControl admission;
+    private final Long2ObjectMap<HostedGroup> groups = new Long2ObjectLinkedOpenHashMap<>();
+    private final LongSet deletedGroupIds = new LongOpenHashSet();
+    private final LongSet reportedUnknownGroupIds = new LongOpenHashSet();
+    private final Set<String> unreachableNodes = new HashSet<>();
+    private int runningCheckpointCount;
+    private long tickCount;
+    private boolean storageBacklogged;
+    private boolean reported;
+
+    // A loop without groups has no timer. Other threads read these two fields.
+    private volatile boolean ticking;
+    private volatile long nextTickNanos;
+
+    ReplicaLoop(Loop loop, HostingContext context) {
+        this.loop = loop;
+        this.context = context;
+        this.durability = new DurabilityQueue(loop);
+        this.admission = new AdmissionControl(context.options().maxOpenRequests());
+    }
+
+    Loop getLoop() {
+        return loop;
+    }
+
+    HostingContext getContext() {
+        return context;
+    }
+
+    DurabilityQueue getDurability() {
+        return durability;
+    }
+
+    AdmissionControl getAdmission() {
+        return admission;
+    }
+
+    /** Does nothing before the reports for the control plane's start have been taken, as those supersede it. */
+    void callControlPlane(Consumer<ControlPlane> action) {
+        if (reported) {
+            loop.post(context.transport().getControlLoop(), () -> context.controlPlane().accept(action));
+        }
+    }
+
+    @Nullable
+    HostedGroup findGroup(long groupId) {
+        return groups.get(groupId);
+    }
+
+    /** Returns a group without a replica, or null if the group exists or was deleted. */
+    @Nullable
+    HostedGroup tryAddGroup(long groupId) {
+        if (groups.containsKey(groupId) || deletedGroupIds.contains(groupId)) {
+            return null;
+        }
+        HostedGroup group = new HostedGroup(groupId, this);
+        groups.put(groupId, group);
+        if (!ticking) {
+            scheduleTick();
+        }
+        return group;
+    }
+
+    void removeGroup(long groupId) {
+        groups.remove(groupId);
+    }
+
+    void deleteGroup(long groupId) {
+        deletedGroupIds.add(groupId);
+        HostedGroup group = groups.remove(groupId);
+        if (group != null) {
+            group.delete();
+        }
+    }
+
+    List<HostedReplica> describeReplicas() {
+        reported = true;
+        return groups.values().stream()
+                .map(HostedGroup::describe)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void scheduleTick() {
+        nextTickNanos = loop.getNanoTime() + TICK_INTERVAL_NANOS;
+        ticking = true;
+        loop.schedule(TICK_INTERVAL_NANOS, this::tick);
+    }
+
+    private void tick() {
+        if (groups.isEmpty()) {
+            ticking = false;
+            return;
+        }
+        scheduleTick();
+        storageBacklogged = context.storage().getPendingBytes() > MAX_PENDING_STORAGE_BYTES;
+        for (HostedGroup group : groups.values()) {
+            group.tick();
+        }
+        if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
+            groups.values().forEach(HostedGroup::keepMembersConnected);
+        }
+    }
+
+    /** Returns how far this loop's timer is overdue. Any thread may call it. */
+    long getStallNanos() {
+        return ticking ? Math.max(0, loop.getNanoTime() - nextTickNanos) : 0;
+    }
+
+    boolean isStorageBacklogged() {
+        return storageBacklogged;
+    }
+
+    boolean tryStartCheckpoint() {
+        if (runningCheckpointCount >= context.options().maxConcurrentCheckpoints()) {
+            return false;
+        }
+        runningCheckpointCount++;
+        return true;
+    }
+
+    void finishCheckpoint() {
+        runningCheckpointCount--;
+    }
+
+    boolean isReachable(String node) {
+        return !unreachableNodes.contains(node);
+    }
+
+    void setReachable(String node, boolean reachable) {
+        if (reachable ? unreachableNodes.remove(node) : unreachableNodes.add(node)) {
+            groups.values().forEach(HostedGroup::onReachabilityChanged);
+        }
+    }
+
+    void onPeerConnected(String node) {
+        groups.values().forEach(group -> group.onPeerConnected(node));
+    }
+
+    void onMessage(String sender, long groupId, Envelope envelope) {
+        HostedGroup group = groups.get(groupId);
+        if (group != null) {
+            group.onMessage(sender, envelope);
+        } else if (reportedUnknownGroupIds.size() < MAX_UNKNOWN_GROUP_COUNT && reportedUnknownGroupIds.add(groupId)) {
+            loop.schedule(UNKNOWN_GROUP_INTERVAL_NANOS, () -> reportedUnknownGroupIds.remove(groupId));
+            callControlPlane(controlPlane -> controlPlane.onUnknownGroup(groupId, sender));
+        }
+    }
+
+    void onRequest(Request request, int weight, RequestSource source) {
+        long groupId = request.getGroupId();
+        GroupCaller caller = source.getCallers().get(groupId);
+        if (caller == null) {
+            HostedGroup group = groups.get(groupId);
+            if (group == null) {
+                if (!GroupRequests.isStreamControl(request)) {
+                    source.send(createNotHostedFailure(request.getId(), groupId));
+                }
+                return;
+            }
+            caller = group.getRequests().createCaller(source);
+        }
+        caller.getRequests().onRequest(request, weight, caller);
+    }
+
+    private Response createNotHostedFailure(long requestId, long groupId) {
+        return deletedGroupIds.contains(groupId)
+                ? Failures.createFailure(requestId, FailureCode.NAMESPACE_NOT_FOUND, "group " + groupId + " is deleted")
+                : createRedirect(requestId, groupId, context.routes().find(groupId));
+    }
+
+    Response createRedirect(long requestId, long groupId, @Nullable Route route) {
+        String message = "node " + context.nodeName() + " is not the serving primary of group " + groupId;
+        return Failures.createFailure(requestId, FailureCode.NOT_PRIMARY, message, route);
+    }
+}

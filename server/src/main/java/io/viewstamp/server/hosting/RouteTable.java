@@ -1,0 +1,49 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.RouteMember;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.server.transport.Transport;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that the control plane has published. Thread-safe. */
+final class RouteTable {
+    private final Map<Long, Route> routes = new ConcurrentHashMap<>();
+    private final Transport transport;
+
+    RouteTable(Transport transport) {
+        this.transport = transport;
+    }
+
+    void put(Route route) {
+        routes.put(route.getGroupId(), route);
+    }
+
+    void remove(long groupId) {
+        routes.remove(groupId);
+    }
+
+    @Nullable
+    Route find(long groupId) {
+        return routes.get(groupId);
+    }
+
+    /** Returns the later of the published route and what the local replica knows. */
+    Route getRoute(long groupId, @Nullable ReplicaReport report) {
+        Route published = routes.getOrDefault(groupId, Route.getDefaultInstance());
+        Route.Builder route = published.toBuilder().setGroupId(groupId);
+        if (report == null) {
+            return route.build();
+        }
+        long epoch = report.configuration().epoch();
+        if (epoch > published.getEpoch() || (epoch == published.getEpoch() && report.view() >= published.getView())) {
+            route.setEpoch(epoch).setView(report.view()).setPrimary(report.primary()).clearMembers();
+            for (String member : report.configuration().members()) {
+                route.addMembers(RouteMember.newBuilder().setNode(member).setAddress(transport.getAddress(member)));
+            }
+        }
+        return route.build();
+    }
+}

@@ -1,0 +1,214 @@
+package io.viewstamp.server.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.viewstamp.server.runtime.Connection;
+import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import io.viewstamp.server.runtime.EventLoop;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The last handler of a channel's pipeline. It collects outgoing frames in one buffer per write. */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private static final int BUFFER_BYTES = 64 * 1024;
+    private static final int MIN_OUTPUT_BYTES = 256;
+
+    /** Protobuf parses an array faster than direct memory, by more than the copy costs. */
+    private static final FastThreadLocal<byte[]> READ_BUFFER = new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+            return new byte[BUFFER_BYTES];
+        }
+    };
+
+    private final Channel channel;
+    private final ConnectionHandler handler;
+    private final FrameDecoder decoder;
+    private @Nullable ByteBuf output;
+    private int expectedOutputBytes = MIN_OUTPUT_BYTES;
+    private boolean opened;
+    private boolean closed;
+    private String closeDetail = "closed by the other end";
+
+    /** The bytes that arrived during a move between loops; null outside one. */
+    private byte @Nullable [] inputDuringMove;
+
+    NettyConnection(Channel channel, ConnectionHandler handler) {
+        this.channel = channel;
+        this.handler = handler;
+        this.decoder = new FrameDecoder(handler);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        opened = true;
+        handler.onOpen(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            byte[] buffer = READ_BUFFER.get();
+            while (input.isReadable()) {
+                int length = Math.min(input.readableBytes(), buffer.length);
+                input.readBytes(buffer, 0, length);
+                decodeFrames(buffer, length);
+            }
+        } finally {
+            input.release();
+        }
+    }
+
+    private void decodeFrames(byte[] buffer, int end) {
+        int offset = 0;
+        while (offset < end && !closed && inputDuringMove == null) {
+            offset = decoder.decodeNext(buffer, offset, end);
+        }
+        if (inputDuringMove != null) {
+            int keptBytes = inputDuringMove.length;
+            inputDuringMove = Arrays.copyOf(inputDuringMove, keptBytes + end - offset);
+            System.arraycopy(buffer, offset, inputDuringMove, keptBytes, end - offset);
+        } else if (!closed && decoder.hasPartialFrame()) {
+            handler.onPartialFrame();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isWritable()) {
+            channel.eventLoop().execute(() -> {
+                if (!closed) {
+                    handler.onWritable();
+                }
+            });
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeDetail = cause.toString();
+        var _ = channel.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (inputDuringMove == null) {
+            reportClosed();
+        }
+    }
+
+    private void reportClosed() {
+        if (opened && !closed) {
+            closed = true;
+            if (output != null) {
+                output.release();
+                output = null;
+            }
+            handler.onClosed(CloseCause.CLOSED_BY_REMOTE, closeDetail);
+        }
+    }
+
+    @Override
+    public void send(byte[] buffer, int offset, int length) {
+        if (closed) {
+            return;
+        }
+        if (output == null) {
+            output = channel.alloc().ioBuffer(Math.max(expectedOutputBytes, Integer.BYTES + length));
+        }
+        output.writeInt(length).writeBytes(buffer, offset, length);
+        if (output.readableBytes() >= BUFFER_BYTES - BUFFER_BYTES / 8) {
+            writeOutput(output);
+        }
+    }
+
+    private void writeOutput(ByteBuf frames) {
+        output = null;
+        expectedOutputBytes = Math.clamp(frames.readableBytes() * 2L, MIN_OUTPUT_BYTES, BUFFER_BYTES);
+        var _ = channel.write(frames, channel.voidPromise());
+    }
+
+    @Override
+    public void flush() {
+        if (closed) {
+            return;
+        }
+        if (output != null) {
+            writeOutput(output);
+        }
+        channel.flush();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    /** Also sets the reads per iteration: one for a client, so that it cannot delay the peers on its loop for long. */
+    @Override
+    public void setMaxFrameBytes(int maxFrameBytes) {
+        decoder.setMaxFrameBytes(maxFrameBytes);
+        MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+        allocator.maxMessagesPerRead(Math.clamp(maxFrameBytes >> 20, 1, 16));
+    }
+
+    @Override
+    public void moveTo(EventLoop loop, Runnable onMoved) {
+        inputDuringMove = new byte[0];
+        io.netty.channel.EventLoop target = ((NettyEventLoop) loop).executor();
+        if (target.inEventLoop()) {
+            loop.execute(() -> finishMove(onMoved));
+            return;
+        }
+        setReading(false);
+        var _ = channel.deregister().addListener(_ -> {
+            if (channel.isOpen()) {
+                var _ = target.register(channel).addListener(_ -> loop.execute(() -> finishMove(onMoved)));
+            } else {
+                loop.execute(() -> finishMove(onMoved));
+            }
+        });
+    }
+
+    private void finishMove(Runnable onMoved) {
+        byte[] input = inputDuringMove;
+        inputDuringMove = null;
+        boolean active = channel.isActive() && channel.isRegistered();
+        if (active) {
+            setReading(true);
+            onMoved.run();
+            if (input != null) {
+                decodeFrames(input, input.length);
+            }
+        } else {
+            closed = true;
+            onMoved.run();
+            handler.onClosed(CloseCause.CLOSED_BY_REMOTE, closeDetail);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            flush();
+            closed = true;
+            var _ = channel.close();
+        }
+    }
+
+    @Override
+    public String getRemoteAddress() {
+        return String.valueOf(channel.remoteAddress());
+    }
+}

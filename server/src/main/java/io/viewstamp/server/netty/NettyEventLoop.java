@@ -1,0 +1,42 @@
+package io.viewstamp.server.netty;
+
+import io.netty.channel.SingleThreadEventLoop;
+import io.viewstamp.server.runtime.EventLoop;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** A Netty event loop. Tasks that arrive after its shutdown are discarded, as they are when a process ends. */
+record NettyEventLoop(SingleThreadEventLoop executor) implements EventLoop {
+    @Override
+    public void execute(Runnable task) {
+        try {
+            executor.execute(task);
+        } catch (RejectedExecutionException e) {
+            rethrowUnlessShuttingDown(e);
+        }
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        try {
+            var _ = executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException e) {
+            rethrowUnlessShuttingDown(e);
+        }
+    }
+
+    @Override
+    public void executeAfterIteration(Runnable task) {
+        try {
+            executor.executeAfterEventLoopIteration(task);
+        } catch (RejectedExecutionException e) {
+            rethrowUnlessShuttingDown(e);
+        }
+    }
+
+    private void rethrowUnlessShuttingDown(RejectedExecutionException e) {
+        if (!executor.isShuttingDown()) {
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.viewstamp.server.netty;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.Network;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** TCP connections. {@link #initializeChannel} builds the pipeline of every connection, in either direction. */
+final class NettyNetwork implements Network {
+    private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
+
+    private final InetSocketAddress listenAddress;
+    private final EventLoopGroup replicaGroup;
+    private final Executor resolverExecutor;
+
+    /** Attempts share a lookup in progress, which bounds the resolver's queue while DNS does not answer. */
+    private final Map<InetSocketAddress, CompletableFuture<InetSocketAddress>> lookups = new ConcurrentHashMap<>();
+
+    NettyNetwork(InetSocketAddress listenAddress, EventLoopGroup replicaGroup, Executor resolverExecutor) {
+        this.listenAddress = listenAddress;
+        this.replicaGroup = replicaGroup;
+        this.resolverExecutor = resolverExecutor;
+    }
+
+    @Override
+    public Listener listen(Function<EventLoop, ConnectionHandler> handlerFactory) throws IOException {
+        ChannelFactory<ServerChannel> factory =
+                Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+        ChannelFuture bound = new ServerBootstrap()
+                .group(replicaGroup)
+                .channelFactory(factory)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        EventLoop loop = new NettyEventLoop((SingleThreadEventLoop) channel.eventLoop());
+                        initializeChannel(channel, handlerFactory.apply(loop));
+                    }
+                })
+                .bind(listenAddress)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + NetUtil.toSocketAddressString(listenAddress) + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        return () -> {
+            var _ = bound.channel().close();
+        };
+    }
+
+    private static void initializeChannel(Channel channel, ConnectionHandler handler) {
+        channel.config().setWriteBufferWaterMark(WATER_MARK);
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.pipeline().addLast(new NettyConnection(channel, handler));
+    }
+
+    @Override
+    public void connect(EventLoop loop, String address, ConnectionHandler handler) {
+        var _ = resolveAddress(address)
+                .whenCompleteAsync(
+                        (resolved, failure) -> {
+                            if (failure == null) {
+                                connectResolved((NettyEventLoop) loop, resolved, handler);
+                            } else {
+                                handler.onClosed(CloseCause.UNREACHABLE, String.valueOf(failure.getMessage()));
+                            }
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<InetSocketAddress> resolveAddress(String address) {
+        InetSocketAddress unresolved;
+        try {
+            unresolved = SocketAddresses.parseUnresolved(address);
+            if (NetUtil.createByteArrayFromIpAddressString(unresolved.getHostString()) != null) {
+                return CompletableFuture.completedFuture(SocketAddresses.resolveAddress(unresolved));
+            }
+        } catch (IllegalArgumentException | UnknownHostException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        CompletableFuture<InetSocketAddress> lookup = new CompletableFuture<>();
+        CompletableFuture<InetSocketAddress> running = lookups.putIfAbsent(unresolved, lookup);
+        if (running != null) {
+            return running;
+        }
+        resolverExecutor.execute(() -> {
+            try {
+                lookup.complete(SocketAddresses.resolveAddress(unresolved));
+            } catch (UnknownHostException e) {
+                lookup.completeExceptionally(e);
+            } finally {
+                lookups.remove(unresolved);
+            }
+        });
+        return lookup;
+    }
+
+    private static void connectResolved(NettyEventLoop loop, InetSocketAddress address, ConnectionHandler handler) {
+        ChannelFactory<Channel> factory = Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
+        var _ = new Bootstrap()
+                .group(loop.executor())
+                .channelFactory(factory)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        initializeChannel(channel, handler);
+                    }
+                })
+                .connect(address)
+                .addListener(result -> {
+                    if (!result.isSuccess()) {
+                        Throwable cause = result.cause();
+                        loop.execute(() -> handler.onClosed(classifyFailure(cause), String.valueOf(cause.getMessage())));
+                    }
+                });
+    }
+
+    /** Both transports report several errors as a ConnectException, and only a reset proves that no node listens. */
+    private static CloseCause classifyFailure(Throwable cause) {
+        String message = String.valueOf(cause.getMessage()).toLowerCase(Locale.ROOT);
+        boolean refused = cause instanceof ConnectException
+                && !(cause instanceof ConnectTimeoutException)
+                && (message.contains("refused") || message.contains("reset"));
+        return refused ? CloseCause.CLOSED_BY_REMOTE : CloseCause.UNREACHABLE;
+    }
+}

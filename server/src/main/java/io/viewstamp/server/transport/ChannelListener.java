@@ -1,0 +1,23 @@
+package io.viewstamp.server.transport;
+
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import java.io.IOException;
+
+/** The protocol that runs on a {@link FramedChannel}. An exception from a frame closes that channel only. */
+public interface ChannelListener {
+    default void onOpen() {}
+
+    /** {@code buffer} is valid only during the call. */
+    void onFrame(byte[] buffer, int offset, int length) throws IOException;
+
+    default void onOversizedFrame(byte[] prefix, long frameBytes) throws IOException {
+        throw new IOException("frameBytes=" + frameBytes + " exceeds the connection's limit");
+    }
+
+    default void onPartialFrame() {}
+
+    default void onWritable() {}
+
+    /** Not called after {@link FramedChannel#close}. */
+    void onClosed(CloseCause cause, String detail);
+}

@@ -1,0 +1,171 @@
+package io.viewstamp.server.transport;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import io.viewstamp.server.runtime.Connection;
+import io.viewstamp.server.runtime.ConnectionHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection on a {@link Loop}: flushed once per iteration, and closed when the loop stops. */
+public final class FramedChannel implements ConnectionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(FramedChannel.class);
+
+    private final LogThrottle logThrottle;
+    private Loop loop;
+    private @Nullable ChannelListener listener;
+    private @Nullable Connection connection;
+    private boolean flushRequested;
+    private boolean closed;
+
+    FramedChannel(Loop loop, LogThrottle logThrottle) {
+        this.loop = loop;
+        this.logThrottle = logThrottle;
+    }
+
+    public Loop getLoop() {
+        return loop;
+    }
+
+    /** Available once the channel is open. */
+    public Connection getConnection() {
+        return Objects.requireNonNull(connection);
+    }
+
+    void setListener(ChannelListener listener) {
+        this.listener = listener;
+    }
+
+    public void send(MessageLite message) {
+        int length = message.getSerializedSize();
+        byte[] buffer = length <= loop.getScratch().length ? loop.getScratch() : new byte[length];
+        try {
+            message.writeTo(CodedOutputStream.newInstance(buffer, 0, length));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        send(buffer, 0, length);
+    }
+
+    void send(byte[] buffer, int offset, int length) {
+        if (closed) {
+            return;
+        }
+        getConnection().send(buffer, offset, length);
+        if (!flushRequested) {
+            flushRequested = true;
+            loop.requestFlush(this);
+        }
+    }
+
+    void flush() {
+        flushRequested = false;
+        if (!closed) {
+            getConnection().flush();
+        }
+    }
+
+    /** Closes without telling the listener. An attempt that has not connected yet is closed when it does. */
+    void close() {
+        if (!closed) {
+            closed = true;
+            loop.getChannels().remove(this);
+            if (connection != null) {
+                connection.close();
+            }
+        }
+    }
+
+    /** Closes because of a protocol violation or an exceeded limit, and tells the listener. */
+    public void abort(String detail) {
+        if (closed) {
+            return;
+        }
+        if (logThrottle.tryAcquire("abort", loop.getNanoTime())) {
+            LOG.warn("Closing the connection with {}: {}", getConnection().getRemoteAddress(), detail);
+        }
+        close();
+        loop.runGuarded(() -> getListener().onClosed(CloseCause.UNREACHABLE, detail));
+    }
+
+    /** Nothing may have been sent in this iteration. */
+    void moveTo(Loop target, Runnable onMoved) {
+        loop.getChannels().remove(this);
+        getConnection().moveTo(target.getEventLoop(), () -> {
+            loop = target;
+            register(onMoved);
+        });
+    }
+
+    private void register(Runnable onRegistered) {
+        if (closed || loop.isStopped()) {
+            closed = true;
+            getConnection().close();
+        } else {
+            loop.getChannels().add(this);
+            loop.runGuarded(onRegistered);
+        }
+    }
+
+    private ChannelListener getListener() {
+        return Objects.requireNonNull(listener);
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+        connection = opened;
+        register(getListener()::onOpen);
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) {
+        if (closed || loop.isStopped()) {
+            return;
+        }
+        try {
+            getListener().onFrame(buffer, offset, length);
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Cannot handle a frame of {} bytes", length, e);
+            abort(e.toString());
+        }
+    }
+
+    @Override
+    public void onOversizedFrame(byte[] prefix, long frameBytes) {
+        if (closed || loop.isStopped()) {
+            return;
+        }
+        try {
+            getListener().onOversizedFrame(prefix, frameBytes);
+        } catch (IOException e) {
+            abort(e.toString());
+        }
+    }
+
+    @Override
+    public void onPartialFrame() {
+        if (!closed) {
+            getListener().onPartialFrame();
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        if (!closed) {
+            loop.runGuarded(getListener()::onWritable);
+        }
+    }
+
+    @Override
+    public void onClosed(CloseCause cause, String detail) {
+        if (!closed) {
+            closed = true;
+            loop.getChannels().remove(this);
+            loop.runGuarded(() -> getListener().onClosed(cause, detail));
+        }
+    }
+}

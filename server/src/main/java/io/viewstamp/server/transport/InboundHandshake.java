@@ -1,0 +1,123 @@
+package io.viewstamp.server.transport;
+
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PeerHello;
+import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the first frame of an accepted connection, and passes the connection to its loop and protocol. */
+final class InboundHandshake implements ChannelListener {
+    private static final Logger LOG = LoggerFactory.getLogger(InboundHandshake.class);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Transport transport;
+    private final FramedChannel channel;
+    private boolean finished;
+
+    InboundHandshake(Transport transport, FramedChannel channel) {
+        this.transport = transport;
+        this.channel = channel;
+    }
+
+    @Override
+    public void onOpen() {
+        channel.getLoop().schedule(TIMEOUT_NANOS, () -> {
+            if (!finished) {
+                channel.close();
+            }
+        });
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        finished = true;
+        Hello hello = Hello.parser().parseFrom(buffer, offset, length);
+        HelloReply reply = HelloReply.newBuilder()
+                .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                .setClusterId(transport.getClusterId())
+                .setNodeName(transport.getSettings().nodeName())
+                .build();
+        String mismatch = findMismatch(hello, reply);
+        if (mismatch != null) {
+            if (transport.getLogThrottle().tryAcquire(mismatch, channel.getLoop().getNanoTime())) {
+                LOG.warn("Refused a connection from {}: {}", channel.getConnection().getRemoteAddress(), mismatch);
+            }
+            refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
+        } else if (!hello.hasPeer()) {
+            channel.send(reply);
+            channel.setListener(transport.getListener().onClientConnected(channel));
+        } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
+                && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
+            refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");
+        } else {
+            acceptPeer(hello, reply);
+        }
+    }
+
+    private static @Nullable String findMismatch(Hello hello, HelloReply reply) {
+        String prefix = "node " + reply.getNodeName();
+        if (hello.getProtocolVersion() != reply.getProtocolVersion()) {
+            return prefix + " has protocol_version=" + reply.getProtocolVersion() + ", and the connecting side has "
+                    + Integer.toUnsignedString(hello.getProtocolVersion());
+        }
+        if (!Transport.isSameCluster(hello.getClusterId(), reply.getClusterId())) {
+            return prefix + " has cluster_id=" + Transport.formatClusterId(reply.getClusterId())
+                    + ", and the connecting side has cluster_id=" + Transport.formatClusterId(hello.getClusterId());
+        }
+        if (!hello.getExpectedNodeName().isEmpty() && !hello.getExpectedNodeName().equals(reply.getNodeName())) {
+            return prefix + " is not the expected node " + RemoteText.sanitize(hello.getExpectedNodeName());
+        }
+        PeerHello peer = hello.getPeer();
+        if (hello.hasPeer()
+                && (peer.getPurpose() == Purpose.UNRECOGNIZED
+                        || !RemoteText.isPrintable(peer.getNodeName())
+                        || !RemoteText.isPrintable(peer.getAdvertisedAddress()))) {
+            return prefix + " received an invalid node_name, advertised_address or purpose=" + peer.getPurposeValue();
+        }
+        return null;
+    }
+
+    private void refuse(HelloReply reply, FailureCode code, String message) {
+        channel.send(reply.toBuilder()
+                .setFailure(Failure.newBuilder().setCode(code).setMessage(message))
+                .build());
+        channel.close();
+    }
+
+    private void acceptPeer(Hello hello, HelloReply reply) {
+        PeerHello peer = hello.getPeer();
+        boolean control = peer.getPurpose() == Purpose.CONTROL;
+        List<Loop> replicaLoops = transport.getReplicaLoops();
+        Loop target = control ? transport.getControlLoop() : replicaLoops.get(transport.getLoopIndex(peer.getLoopIndex()));
+        channel.moveTo(target, () -> {
+            channel.send(reply);
+            transport.getConnections(target).addInbound(channel, peer);
+            transport.addAddressIfAbsent(peer.getNodeName(), peer.getAdvertisedAddress());
+            TransportListener listener = transport.getListener();
+            if (control) {
+                listener.onControlConnected(peer.getNodeName(), peer.getAdvertisedAddress(), hello.getClusterId());
+                transport.retryConnections(peer.getNodeName());
+                return;
+            }
+            transport.getConnections(target).retryNow(peer.getNodeName());
+            for (Loop loop : peer.getLoopCount() == replicaLoops.size() ? List.of(target) : replicaLoops) {
+                target.post(loop, () -> listener.onReplicationConnected(loop, peer.getNodeName()));
+            }
+        });
+    }
+
+    @Override
+    public void onClosed(CloseCause cause, String detail) {
+        finished = true;
+    }
+}

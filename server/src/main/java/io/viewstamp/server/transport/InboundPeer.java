@@ -1,0 +1,88 @@
+package io.viewstamp.server.transport;
+
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
+import io.viewstamp.protocol.PeerHello;
+import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.MessageCodec;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The receiving end of a {@link PeerLink}. */
+final class InboundPeer implements ChannelListener {
+    private static final int MAX_FRAME_BYTES = 64 * 1024 * 1024;
+
+    /** Several keepalive intervals: the sender has replaced this connection, and its close did not get through. */
+    private static final int MAX_SILENT_SWEEPS = 4 * PeerLink.KEEPALIVE_SWEEPS;
+
+    private final Transport transport;
+    private final FramedChannel channel;
+    private final String node;
+    private final boolean control;
+    private long frameCount;
+    private boolean receivedSinceSweep;
+    private int silentSweepCount;
+    private boolean closed;
+
+    InboundPeer(Transport transport, FramedChannel channel, PeerHello peer) {
+        this.transport = transport;
+        this.channel = channel;
+        this.node = peer.getNodeName();
+        this.control = peer.getPurpose() == Purpose.CONTROL;
+        channel.getConnection().setMaxFrameBytes(MAX_FRAME_BYTES);
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        frameCount++;
+        receivedSinceSweep = true;
+        if (length == 0) {
+            return;
+        }
+        ByteBufInputStream input = new ByteBufInputStream(Unpooled.wrappedBuffer(buffer, offset, length));
+        if (control) {
+            long clusterId = input.readLong();
+            if (!Transport.isSameCluster(clusterId, transport.getClusterId())) {
+                throw new IOException("node " + node + " has cluster_id=" + Transport.formatClusterId(clusterId)
+                        + ", and this node has cluster_id=" + Transport.formatClusterId(transport.getClusterId()));
+            }
+            byte[] message = Arrays.copyOfRange(buffer, offset + Long.BYTES, offset + length);
+            transport.getListener().onControlMessage(node, message);
+            return;
+        }
+        long groupId = input.readLong();
+        Envelope envelope = MessageCodec.decode(input);
+        if (input.available() != 0) {
+            throw new IOException(input.available() + " bytes follow a replication message from node " + node);
+        }
+        transport.getListener().onReplicationMessage(channel.getLoop(), node, groupId, envelope);
+    }
+
+    @Override
+    public void onPartialFrame() {
+        receivedSinceSweep = true;
+    }
+
+    /** Acknowledges progress. Returns false once the connection is closed. */
+    boolean sweep() {
+        if (receivedSinceSweep) {
+            receivedSinceSweep = false;
+            silentSweepCount = 0;
+            if (channel.getConnection().isWritable()) {
+                channel.send(ByteBuffer.allocate(Long.BYTES).putLong(frameCount).array(), 0, Long.BYTES);
+            }
+        } else if (++silentSweepCount > MAX_SILENT_SWEEPS) {
+            channel.close();
+            closed = true;
+        }
+        return !closed;
+    }
+
+    @Override
+    public void onClosed(CloseCause cause, String detail) {
+        closed = true;
+    }
+}

@@ -1,0 +1,110 @@
+package io.viewstamp.server.transport;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt to connect to a peer. It reports exactly one outcome unless it is cancelled. */
+final class OutboundHandshake implements ChannelListener {
+    private static final Logger LOG = LoggerFactory.getLogger(OutboundHandshake.class);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Transport transport;
+    private final FramedChannel channel;
+    private final String node;
+    private final String address;
+    private final Purpose purpose;
+    private final Consumer<Outcome> callback;
+    private boolean finished;
+
+    sealed interface Outcome {}
+
+    record Accepted(FramedChannel channel, HelloReply reply) implements Outcome {}
+
+    /** @param refused the host answered, and the expected node does not run there */
+    record Failed(boolean refused) implements Outcome {}
+
+    private OutboundHandshake(
+            Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
+        this.transport = transport;
+        this.channel = new FramedChannel(loop, transport.getLogThrottle());
+        this.node = node;
+        this.address = address;
+        this.purpose = purpose;
+        this.callback = callback;
+    }
+
+    /** @param node empty to accept any node */
+    static OutboundHandshake start(
+            Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
+        OutboundHandshake handshake = new OutboundHandshake(transport, loop, node, address, purpose, callback);
+        handshake.channel.setListener(handshake);
+        transport.getNetwork().connect(loop.getEventLoop(), address, handshake.channel);
+        loop.schedule(TIMEOUT_NANOS, () -> handshake.fail(false, "the handshake timed out"));
+        return handshake;
+    }
+
+    boolean isFinished() {
+        return finished;
+    }
+
+    void cancel() {
+        if (!finished) {
+            finished = true;
+            channel.close();
+        }
+    }
+
+    @Override
+    public void onOpen() {
+        channel.send(transport.createHello(channel.getLoop(), node, purpose));
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        HelloReply reply = HelloReply.parser().parseFrom(buffer, offset, length);
+        long clusterId = transport.getClusterId();
+        if (reply.getFailure().getCode() == FailureCode.UNAVAILABLE) {
+            fail(false, "the node has no cluster id");
+        } else if (reply.hasFailure()) {
+            failWithMismatch(RemoteText.sanitize(reply.getFailure().getMessage()));
+        } else if (reply.getProtocolVersion() != Limits.PROTOCOL_VERSION
+                || !Transport.isSameCluster(clusterId, reply.getClusterId())
+                || !(node.isEmpty() ? RemoteText.isPrintable(reply.getNodeName()) : node.equals(reply.getNodeName()))) {
+            failWithMismatch("it is node " + RemoteText.sanitize(reply.getNodeName()) + " with protocol_version="
+                    + reply.getProtocolVersion() + " and cluster_id=" + Transport.formatClusterId(reply.getClusterId())
+                    + ", and this node has cluster_id=" + Transport.formatClusterId(clusterId));
+        } else {
+            finished = true;
+            channel.getLoop().runGuarded(() -> callback.accept(new Accepted(channel, reply)));
+        }
+    }
+
+    private void failWithMismatch(String mismatch) {
+        if (transport.getLogThrottle().tryAcquire(address, channel.getLoop().getNanoTime())) {
+            LOG.warn("The handshake with {} failed: {}", address, mismatch);
+        }
+        channel.getLoop().runGuarded(() -> fail(true, mismatch));
+    }
+
+    /** A close counts as a refusal, because a proxy in front of a dead node accepts first and closes then. */
+    @Override
+    public void onClosed(CloseCause cause, String detail) {
+        fail(cause == CloseCause.CLOSED_BY_REMOTE, detail);
+    }
+
+    private void fail(boolean refused, String detail) {
+        if (!finished) {
+            LOG.debug("Cannot connect to {} at {}: {}", node, address, detail);
+            cancel();
+            callback.accept(new Failed(refused));
+        }
+    }
+}

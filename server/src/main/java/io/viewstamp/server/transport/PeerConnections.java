@@ -1,0 +1,101 @@
+package io.viewstamp.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import io.viewstamp.protocol.PeerHello;
+import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.MessageCodec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The peer connections of one loop. One periodic sweep serves all their timeouts. These count sweeps rather than
+ * time, so a pause of this process does not make its peers look silent.
+ */
+final class PeerConnections {
+    static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private static final int ENCODE_BUFFER_BYTES = 16 * 1024;
+
+    private final Transport transport;
+    private final Loop loop;
+    private final Map<String, PeerLink> links = new LinkedHashMap<>();
+    private final Map<String, PeerLink> stateTransferLinks = new LinkedHashMap<>();
+    private final List<InboundPeer> inboundPeers = new ArrayList<>();
+    private final ByteBuf encodeBuffer = Unpooled.buffer(ENCODE_BUFFER_BYTES);
+    private boolean sweepScheduled;
+
+    PeerConnections(Transport transport, Loop loop) {
+        this.transport = transport;
+        this.loop = loop;
+    }
+
+    PeerLink getLink(String node, Purpose purpose) {
+        Map<String, PeerLink> table = purpose == Purpose.STATE_TRANSFER ? stateTransferLinks : links;
+        PeerLink link = table.get(node);
+        if (link == null) {
+            link = new PeerLink(transport, loop, node, purpose);
+            table.put(node, link);
+            scheduleSweep();
+        }
+        return link;
+    }
+
+    void addInbound(FramedChannel channel, PeerHello peer) {
+        InboundPeer inbound = new InboundPeer(transport, channel, peer);
+        channel.setListener(inbound);
+        inboundPeers.add(inbound);
+        scheduleSweep();
+    }
+
+    void sendReplicationMessage(String node, long groupId, Envelope envelope) {
+        PeerLink link = getLink(node, envelope.message().isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION);
+        encodeBuffer.clear().writeLong(groupId);
+        try {
+            MessageCodec.encode(envelope, new ByteBufOutputStream(encodeBuffer));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        link.send(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
+    }
+
+    void retryNow(String node) {
+        for (Map<String, PeerLink> table : List.of(links, stateTransferLinks)) {
+            PeerLink link = table.get(node);
+            if (link != null) {
+                link.retryNow();
+            }
+        }
+    }
+
+    void retryAll() {
+        links.values().forEach(PeerLink::retryNow);
+    }
+
+    private void scheduleSweep() {
+        if (!sweepScheduled) {
+            sweepScheduled = true;
+            loop.schedule(SWEEP_INTERVAL_NANOS, this::sweep);
+        }
+    }
+
+    private void sweep() {
+        sweepScheduled = false;
+        inboundPeers.removeIf(inbound -> !inbound.sweep());
+        links.values().removeIf(link -> !link.sweep());
+        stateTransferLinks.values().removeIf(link -> !link.sweep());
+        if (encodeBuffer.capacity() > ENCODE_BUFFER_BYTES) {
+            encodeBuffer.clear().capacity(ENCODE_BUFFER_BYTES);
+        }
+        if (!inboundPeers.isEmpty() || !links.isEmpty() || !stateTransferLinks.isEmpty()) {
+            scheduleSweep();
+        }
+    }
+}

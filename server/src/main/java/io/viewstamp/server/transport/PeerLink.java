@@ -1,0 +1,260 @@
+package io.viewstamp.server.transport;
+
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The outgoing connection of one loop to one peer for one purpose.
+ *
+ * <p>After a partition TCP would stay silent for its whole retransmission backoff, on an established connection as
+ * well as in a connect. So the link replaces a connection whose frames are not acknowledged, and starts another
+ * attempt while earlier ones are still unanswered.
+ */
+final class PeerLink implements ChannelListener {
+    static final int KEEPALIVE_SWEEPS = 25;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+    private static final int MAX_UNACKNOWLEDGED_SWEEPS = 4;
+    private static final int MAX_UNUSED_SWEEPS = 75;
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    private static final byte[] KEEPALIVE_FRAME = {};
+
+    private final Transport transport;
+    private final Loop loop;
+    private final String node;
+    private final Purpose purpose;
+    private final SendQueue queue;
+    private final List<OutboundHandshake> attempts = new ArrayList<>();
+    private String address = "";
+    private boolean connectionNeeded;
+    private int failureCount;
+    private long lastAttemptNanos;
+    private int unusedSweepCount;
+
+    /** Identifies the one retry timer that is valid; null if none is. */
+    private @Nullable Object retryTimer;
+
+    private @Nullable FramedChannel channel;
+    private long sentFrameCount;
+    private long acknowledgedFrameCount;
+    private int unacknowledgedSweepCount;
+    private int idleSweepCount;
+    private boolean drainScheduled;
+    private boolean droppedAtFullQueue;
+
+    PeerLink(Transport transport, Loop loop, String node, Purpose purpose) {
+        this.transport = transport;
+        this.loop = loop;
+        this.node = node;
+        this.purpose = purpose;
+        Transport.Settings settings = transport.getSettings();
+        long bytesPerSecond =
+                purpose == Purpose.STATE_TRANSFER ? settings.bulkBytesPerSecond() : SendQueue.UNLIMITED_RATE;
+        this.queue = new SendQueue(settings.maxQueueBytes(), bytesPerSecond, loop.getNanoTime());
+    }
+
+    void send(byte[] buffer, int offset, int length) {
+        keepConnected();
+        if (channel != null && queue.canBypass() && channel.getConnection().isWritable()) {
+            sendFrame(channel, buffer, offset, length);
+            return;
+        }
+        if (!queue.offer(buffer, offset, length)) {
+            droppedAtFullQueue = true;
+        }
+        drainQueue();
+    }
+
+    void keepConnected() {
+        unusedSweepCount = 0;
+        if (channel == null) {
+            connectionNeeded = true;
+            if (retryTimer == null) {
+                startAttempt();
+            }
+        }
+    }
+
+    /** The peer is alive, or its address or this node's cluster id has changed. */
+    void retryNow() {
+        if (!address.equals(transport.getAddress(node))) {
+            cancelAttempts();
+            disconnect();
+            failureCount = 0;
+            startAttempt();
+        } else if (channel == null
+                && (attempts.isEmpty() || loop.getNanoTime() - lastAttemptNanos > MAX_BACKOFF_NANOS / 4)) {
+            startAttempt();
+        }
+    }
+
+    private void startAttempt() {
+        address = transport.getAddress(node);
+        lastAttemptNanos = loop.getNanoTime();
+        if (!address.isEmpty() && (purpose == Purpose.CONTROL || transport.getClusterId() != 0)) {
+            attempts.add(OutboundHandshake.start(transport, loop, node, address, purpose, this::onAttemptFinished));
+        }
+        scheduleRetry(MAX_BACKOFF_NANOS);
+    }
+
+    private void scheduleRetry(long maxDelayNanos) {
+        Object timer = new Object();
+        retryTimer = timer;
+        loop.schedule(loop.getRandom().nextLong(maxDelayNanos / 2, maxDelayNanos), () -> {
+            if (!timer.equals(retryTimer)) {
+                return;
+            }
+            retryTimer = null;
+            if (purpose != Purpose.CONTROL || address.isEmpty()) {
+                // Senders send again what still matters once the connection is up.
+                queue.clear();
+            }
+            if (connectionNeeded) {
+                startAttempt();
+            }
+        });
+    }
+
+    private long getNextBackoffNanos() {
+        failureCount++;
+        return Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(failureCount, 10));
+    }
+
+    private void onAttemptFinished(OutboundHandshake.Outcome outcome) {
+        attempts.removeIf(OutboundHandshake::isFinished);
+        switch (outcome) {
+            case OutboundHandshake.Accepted(FramedChannel accepted, HelloReply reply) -> onConnected(accepted, reply);
+            case OutboundHandshake.Failed(boolean refused) -> {
+                queue.clear();
+                // A lost replication message is sent again only after a reconnect, so only control links give up.
+                connectionNeeded = purpose != Purpose.CONTROL;
+                if (attempts.isEmpty()) {
+                    scheduleRetry(getNextBackoffNanos());
+                }
+                if (refused && purpose == Purpose.CONTROL) {
+                    transport.getListener().onControlRefused(node);
+                }
+            }
+        }
+    }
+
+    private void onConnected(FramedChannel accepted, HelloReply reply) {
+        cancelAttempts();
+        retryTimer = null;
+        channel = accepted;
+        accepted.setListener(this);
+        sentFrameCount = 0;
+        acknowledgedFrameCount = 0;
+        unacknowledgedSweepCount = 0;
+        droppedAtFullQueue = false;
+        drainQueue();
+        if (purpose == Purpose.CONTROL) {
+            transport.getListener().onControlConnected(node, address, reply.getClusterId());
+        } else {
+            transport.getListener().onReplicationConnected(loop, node);
+        }
+    }
+
+    private void sendFrame(FramedChannel target, byte[] buffer, int offset, int length) {
+        sentFrameCount++;
+        idleSweepCount = 0;
+        target.send(buffer, offset, length);
+    }
+
+    private void drainQueue() {
+        if (channel == null || drainScheduled) {
+            return;
+        }
+        long nowNanos = loop.getNanoTime();
+        while (!queue.isEmpty() && channel.getConnection().isWritable()) {
+            long delayNanos = queue.getDelayNanos(nowNanos);
+            if (delayNanos > 0) {
+                drainScheduled = true;
+                loop.schedule(delayNanos, () -> {
+                    drainScheduled = false;
+                    drainQueue();
+                });
+                return;
+            }
+            byte[] frame = queue.remove(nowNanos);
+            sendFrame(channel, frame, 0, frame.length);
+        }
+        if (queue.isEmpty() && droppedAtFullQueue && purpose != Purpose.CONTROL) {
+            droppedAtFullQueue = false;
+            loop.execute(() -> transport.getListener().onReplicationConnected(loop, node));
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        drainQueue();
+    }
+
+    @Override
+    public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        if (length != Long.BYTES) {
+            throw new IOException("an acknowledgement from node " + node + " has length=" + length);
+        }
+        acknowledgedFrameCount = ByteBuffer.wrap(buffer, offset, length).getLong();
+        unacknowledgedSweepCount = 0;
+        failureCount = 0;
+    }
+
+    /** Reconnects at once, because a refusal is the fastest evidence of a killed process. */
+    @Override
+    public void onClosed(CloseCause cause, String detail) {
+        LOG.debug("Lost the {} connection to {}: {}", purpose, node, detail);
+        disconnect();
+        connectionNeeded = true;
+        long backoffNanos = getNextBackoffNanos();
+        if (failureCount == 1) {
+            startAttempt();
+        } else {
+            scheduleRetry(backoffNanos);
+        }
+    }
+
+    /** Returns false if the link has been unused for long and is now closed for good. */
+    boolean sweep() {
+        if (++unusedSweepCount > MAX_UNUSED_SWEEPS && (channel == null || queue.isEmpty())) {
+            cancelAttempts();
+            disconnect();
+            retryTimer = null;
+            return false;
+        }
+        if (channel == null) {
+            return true;
+        }
+        if (acknowledgedFrameCount < sentFrameCount) {
+            if (++unacknowledgedSweepCount > MAX_UNACKNOWLEDGED_SWEEPS) {
+                onClosed(CloseCause.UNREACHABLE, "no acknowledgement");
+            }
+        } else if (++idleSweepCount >= KEEPALIVE_SWEEPS) {
+            sendFrame(channel, KEEPALIVE_FRAME, 0, 0);
+        }
+        return true;
+    }
+
+    private void disconnect() {
+        if (channel != null) {
+            channel.close();
+            channel = null;
+            queue.clear();
+        }
+    }
+
+    private void cancelAttempts() {
+        attempts.forEach(OutboundHandshake::cancel);
+        attempts.clear();
+    }
+}

@@ -1,0 +1,66 @@
+package io.viewstamp.server.transport;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** The frames that wait for a peer connection, for room in its buffer or for its rate limit. */
+final class SendQueue {
+    static final long UNLIMITED_RATE = 0;
+
+    /** The credit that an idle connection can save up; covers the granularity of timers. */
+    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final int FRAME_OVERHEAD_BYTES = 32;
+
+    private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
+    private final int maxQueueBytes;
+    private final long bytesPerSecond;
+    private long queuedBytes;
+    private long nextSendNanos;
+
+    SendQueue(int maxQueueBytes, long bytesPerSecond, long nowNanos) {
+        this.maxQueueBytes = maxQueueBytes;
+        this.bytesPerSecond = bytesPerSecond;
+        this.nextSendNanos = nowNanos;
+    }
+
+    boolean isEmpty() {
+        return frames.isEmpty();
+    }
+
+    /** Returns true if a new frame need not pass through this queue. */
+    boolean canBypass() {
+        return frames.isEmpty() && bytesPerSecond == UNLIMITED_RATE;
+    }
+
+    /** Copies the frame, or returns false if the queue is full. A frame of any size fits into a queue with room. */
+    boolean offer(byte[] buffer, int offset, int length) {
+        if (queuedBytes >= maxQueueBytes) {
+            return false;
+        }
+        frames.add(Arrays.copyOfRange(buffer, offset, offset + length));
+        queuedBytes += length + FRAME_OVERHEAD_BYTES;
+        return true;
+    }
+
+    /** Returns how long the rate limit holds back the next frame. */
+    long getDelayNanos(long nowNanos) {
+        return Math.max(0, nextSendNanos - nowNanos);
+    }
+
+    byte[] remove(long nowNanos) {
+        byte[] frame = frames.remove();
+        queuedBytes -= frame.length + FRAME_OVERHEAD_BYTES;
+        if (bytesPerSecond != UNLIMITED_RATE) {
+            long creditNanos = Math.min(nowNanos - nextSendNanos, MAX_BURST_NANOS);
+            nextSendNanos = nowNanos - creditNanos + TimeUnit.SECONDS.toNanos(frame.length) / bytesPerSecond;
+        }
+        return frame;
+    }
+
+    void clear() {
+        frames.clear();
+        queuedBytes = 0;
+    }
+}

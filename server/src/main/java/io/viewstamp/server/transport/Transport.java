@@ -1,0 +1,191 @@
+package io.viewstamp.server.transport;
+
+import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PeerHello;
+import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.replication.Envelope;
+import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.Network;
+import io.viewstamp.server.runtime.NodeRuntime;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** The loops, addresses and connections of one run of a node. Each method names the loop that may call it. */
+public final class Transport {
+    private final Settings settings;
+    private final Network network;
+    private final TransportListener listener;
+    private final List<Loop> loops = new ArrayList<>();
+    private final List<PeerConnections> peerConnections = new ArrayList<>();
+    private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final LogThrottle logThrottle = new LogThrottle();
+    private volatile long clusterId;
+
+    /** This node's identity in handshakes, and the limits of each outgoing peer connection. */
+    public record Settings(String nodeName, String advertisedAddress, int maxQueueBytes, long bulkBytesPerSecond) {}
+
+    /** @param errorHandler receives the exceptions that escape from a task, on that task's loop */
+    public Transport(
+            Settings settings, NodeRuntime runtime, TransportListener listener, Consumer<Throwable> errorHandler) {
+        this.settings = settings;
+        this.network = runtime.getNetwork();
+        this.listener = listener;
+        List<EventLoop> eventLoops = new ArrayList<>(runtime.getReplicaLoops());
+        eventLoops.add(runtime.getControlLoop());
+        for (EventLoop eventLoop : eventLoops) {
+            Loop loop = new Loop(eventLoop, runtime, loops.size(), eventLoops.size(), errorHandler);
+            loops.add(loop);
+            peerConnections.add(new PeerConnections(this, loop));
+        }
+        addresses.put(settings.nodeName, settings.advertisedAddress);
+    }
+
+    public Loop getControlLoop() {
+        return loops.getLast();
+    }
+
+    public List<Loop> getReplicaLoops() {
+        return loops.subList(0, loops.size() - 1);
+    }
+
+    /** Returns the index of a group's loop. Nodes with equal loop counts agree, so their messages need no hand-off. */
+    public int getLoopIndex(long groupId) {
+        return (int) Long.remainderUnsigned(groupId, loops.size() - 1);
+    }
+
+    public LogThrottle getLogThrottle() {
+        return logThrottle;
+    }
+
+    /** Any thread. Returns an empty string if the address is unknown. */
+    public String getAddress(String node) {
+        return addresses.getOrDefault(node, "");
+    }
+
+    /** Control loop. */
+    public Network.Listener listen() throws IOException {
+        return network.listen(eventLoop -> {
+            Loop loop = loops.stream()
+                    .filter(candidate -> candidate.getEventLoop().equals(eventLoop))
+                    .findFirst()
+                    .orElseThrow();
+            FramedChannel channel = new FramedChannel(loop, logThrottle);
+            channel.setListener(new InboundHandshake(this, channel));
+            return channel;
+        });
+    }
+
+    /** Control loop. */
+    public void setClusterId(long clusterId) {
+        this.clusterId = clusterId;
+        postToAllLoops(PeerConnections::retryAll);
+    }
+
+    /** Control loop. */
+    public void setAddress(String node, String address) {
+        if (!address.equals(addresses.put(node, address))) {
+            postToAllLoops(connections -> connections.retryNow(node));
+        }
+    }
+
+    /** Control loop: {@code node} shows signs of life, so connections to it skip the rest of their backoff. */
+    public void retryConnections(String node) {
+        postToAllLoops(connections -> connections.retryNow(node));
+    }
+
+    private void postToAllLoops(Consumer<PeerConnections> action) {
+        for (Loop loop : loops) {
+            getControlLoop().post(loop, () -> action.accept(getConnections(loop)));
+        }
+    }
+
+    /** Control loop. */
+    public void sendControlMessage(String node, byte[] message) {
+        byte[] frame = createControlFrame(message);
+        getConnections(getControlLoop()).getLink(node, Purpose.CONTROL).send(frame, 0, frame.length);
+    }
+
+    /** Control loop. Opens a connection for this one message. */
+    public void sendControlMessageToAddress(String address, byte[] message) {
+        byte[] frame = createControlFrame(message);
+        var _ = OutboundHandshake.start(this, getControlLoop(), "", address, Purpose.CONTROL, outcome -> {
+            if (outcome instanceof OutboundHandshake.Accepted(var channel, var reply)) {
+                channel.send(frame, 0, frame.length);
+                channel.close();
+                listener.onControlConnected(reply.getNodeName(), address, reply.getClusterId());
+            }
+        });
+    }
+
+    /** Each frame repeats the cluster id, because either node may adopt one after the handshake. */
+    private byte[] createControlFrame(byte[] message) {
+        return ByteBuffer.allocate(Long.BYTES + message.length)
+                .putLong(clusterId)
+                .put(message)
+                .array();
+    }
+
+    /** Called on the replica loop {@code loop}. */
+    public void sendReplicationMessage(Loop loop, String node, long groupId, Envelope envelope) {
+        getConnections(loop).sendReplicationMessage(node, groupId, envelope);
+    }
+
+    /** Called on the replica loop {@code loop}, at least every few seconds while the connection should stay open. */
+    public void keepConnected(Loop loop, String node) {
+        getConnections(loop).getLink(node, Purpose.REPLICATION).keepConnected();
+    }
+
+    PeerConnections getConnections(Loop loop) {
+        return peerConnections.get(loop.getIndex());
+    }
+
+    Settings getSettings() {
+        return settings;
+    }
+
+    Network getNetwork() {
+        return network;
+    }
+
+    TransportListener getListener() {
+        return listener;
+    }
+
+    long getClusterId() {
+        return clusterId;
+    }
+
+    /** Lets this node answer a peer before gossip has delivered that peer's address. */
+    void addAddressIfAbsent(String node, String address) {
+        addresses.putIfAbsent(node, address);
+    }
+
+    Hello createHello(Loop loop, String expectedNode, Purpose purpose) {
+        return Hello.newBuilder()
+                .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                .setClusterId(clusterId)
+                .setExpectedNodeName(expectedNode)
+                .setPeer(PeerHello.newBuilder()
+                        .setNodeName(settings.nodeName)
+                        .setAdvertisedAddress(settings.advertisedAddress)
+                        .setPurpose(purpose)
+                        .setLoopIndex(loop.getIndex())
+                        .setLoopCount(loops.size() - 1))
+                .build();
+    }
+
+    /** Returns true unless both ids are known and differ. */
+    static boolean isSameCluster(long clusterId, long otherClusterId) {
+        return clusterId == 0 || otherClusterId == 0 || clusterId == otherClusterId;
+    }
+
+    static String formatClusterId(long clusterId) {
+        return "%016x".formatted(clusterId);
+    }
+}
