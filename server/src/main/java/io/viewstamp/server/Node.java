@@ -135,7 +135,10 @@ public final class Node {
 
     private void reportStorageFailure(Exception cause) {
         if (logThrottle.tryAcquire("storage", runtime.getNanoTime())) {
-            LOG.error("The storage of node {} failed; the node reopens once the disk is writable", identity.name(), cause);
+            LOG.error(
+                    "The storage of node {} failed; the node reopens once the disk is writable",
+                    identity.name(),
+                    cause);
         }
         observer.onStorageFailed(cause);
     }
@@ -243,7 +246,10 @@ public final class Node {
                     return;
                 }
                 if (logThrottle.tryAcquire("listen", runtime.getNanoTime())) {
-                    LOG.error("Node {} cannot reopen its port, and keeps trying: {}", identity.name(), cause.getMessage());
+                    LOG.error(
+                            "Node {} cannot reopen its port, and keeps trying: {}",
+                            identity.name(),
+                            cause.getMessage());
                 }
                 close();
             });

@@ -93,7 +93,8 @@ public final class Server implements AutoCloseable {
     /** Returns the directory for the sync watermark of the node whose data is in {@code dataDirectory}. */
     public static Path getDefaultRuntimeDirectory(Path dataDirectory) throws IOException {
         Path existing = findExistingAncestor(dataDirectory);
-        Path realPath = existing.toRealPath().resolve(existing.relativize(dataDirectory.toAbsolutePath().normalize()));
+        Path realPath = existing.toRealPath()
+                .resolve(existing.relativize(dataDirectory.toAbsolutePath().normalize()));
         return SHARED_MEMORY_DIRECTORY.resolve(
                 "viewstamp-" + UUID.nameUUIDFromBytes(realPath.toString().getBytes(UTF_8)));
     }

@@ -67,13 +67,15 @@ final class ClientSession implements ChannelListener {
         }
         int weight = AdmissionControl.getWeight(length);
         switch (request.getBodyCase()) {
-            case PING -> send(Response.newBuilder()
-                    .setId(requestId)
-                    .setPing(Empty.getDefaultInstance())
-                    .build());
+            case PING ->
+                send(Response.newBuilder()
+                        .setId(requestId)
+                        .setPing(Empty.getDefaultInstance())
+                        .build());
             case RESOLVE, ADMIN -> dispatchToControlPlane(request, weight);
-            case BODY_NOT_SET -> send(Failures.createFailure(
-                    requestId, FailureCode.INVALID_ARGUMENT, "the request has no body that this node knows"));
+            case BODY_NOT_SET ->
+                send(Failures.createFailure(
+                        requestId, FailureCode.INVALID_ARGUMENT, "the request has no body that this node knows"));
             default -> dispatchToGroup(request, weight);
         }
     }
@@ -102,8 +104,8 @@ final class ClientSession implements ChannelListener {
             return;
         }
         boolean streamControl = GroupRequests.isStreamControl(request);
-        long maxWeight = context.options().maxOpenRequests()
-                * (streamControl || AdmissionControl.isRenewal(request) ? 4L : 2L);
+        long maxWeight =
+                context.options().maxOpenRequests() * (streamControl || AdmissionControl.isRenewal(request) ? 4L : 2L);
         if (loop.tryPost(target.getLoop(), weight, maxWeight, () -> target.onRequest(request, weight, source))) {
             return;
         }

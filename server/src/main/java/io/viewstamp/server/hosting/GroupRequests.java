@@ -30,7 +30,8 @@ final class GroupRequests {
     GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
         this.group = group;
         this.replicaLoop = replicaLoop;
-        this.maxParkNanos = TimeUnit.MILLISECONDS.toNanos(replicaLoop.getContext().options().maxParkMillis());
+        this.maxParkNanos =
+                TimeUnit.MILLISECONDS.toNanos(replicaLoop.getContext().options().maxParkMillis());
     }
 
     GroupCaller createCaller(RequestSource source) {
@@ -91,7 +92,10 @@ final class GroupRequests {
             return false;
         }
         if (request.hasLocatePrimary()) {
-            caller.send(Response.newBuilder().setId(requestId).setRoute(group.getRoute()).build());
+            caller.send(Response.newBuilder()
+                    .setId(requestId)
+                    .setRoute(group.getRoute())
+                    .build());
         } else if (!serving) {
             caller.send(replicaLoop.createRedirect(requestId, group.getGroupId(), group.getRoute()));
         } else if (request.hasWrite() && !group.isAcceptingWrites()) {

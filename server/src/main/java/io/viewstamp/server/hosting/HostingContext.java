@@ -6,7 +6,6 @@ import io.viewstamp.server.NodeOptions;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.storage.Storage;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * What all loops of one run of the node share.

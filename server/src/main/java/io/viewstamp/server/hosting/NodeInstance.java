@@ -110,13 +110,15 @@ public final class NodeInstance {
         AtomicInteger remainingCount = new AtomicInteger(opened.groups().size() + 1);
         Runnable onStepDone = () -> {
             if (remainingCount.decrementAndGet() == 0) {
-                transport.getControlLoop().execute(() -> dataPlane.collectReports(replicas -> {
-                    controlPlane = controlPlaneFactory.apply(dataPlane);
-                    controlPlane.start(opened.nodeRecords(), replicas);
-                    callsBeforeStart.forEach(this::callControlPlane);
-                    callsBeforeStart.clear();
-                    listen();
-                }));
+                transport
+                        .getControlLoop()
+                        .execute(() -> dataPlane.collectReports(replicas -> {
+                            controlPlane = controlPlaneFactory.apply(dataPlane);
+                            controlPlane.start(opened.nodeRecords(), replicas);
+                            callsBeforeStart.forEach(this::callControlPlane);
+                            callsBeforeStart.clear();
+                            listen();
+                        }));
             }
         };
         for (StoredGroup stored : opened.groups()) {
@@ -137,7 +139,8 @@ public final class NodeInstance {
         });
     }
 
-    private record LoadedGroup(StoredReplica stored, @Nullable GroupService service) {}
+    private record LoadedGroup(
+            StoredReplica stored, @Nullable GroupService service) {}
 
     /** Blocks. */
     private LoadedGroup loadGroup(HostedGroup group, StoredGroup stored) {

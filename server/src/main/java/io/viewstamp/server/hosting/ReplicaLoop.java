@@ -71,7 +71,9 @@ final class ReplicaLoop {
     /** Does nothing before the reports for the control plane's start have been taken, as those supersede it. */
     void callControlPlane(Consumer<ControlPlane> action) {
         if (reported) {
-            loop.post(context.transport().getControlLoop(), () -> context.controlPlane().accept(action));
+            loop.post(
+                    context.transport().getControlLoop(),
+                    () -> context.controlPlane().accept(action));
         }
     }
 

@@ -39,7 +39,10 @@ final class RouteTable {
         }
         long epoch = report.configuration().epoch();
         if (epoch > published.getEpoch() || (epoch == published.getEpoch() && report.view() >= published.getView())) {
-            route.setEpoch(epoch).setView(report.view()).setPrimary(report.primary()).clearMembers();
+            route.setEpoch(epoch)
+                    .setView(report.view())
+                    .setPrimary(report.primary())
+                    .clearMembers();
             for (String member : report.configuration().members()) {
                 route.addMembers(RouteMember.newBuilder().setNode(member).setAddress(transport.getAddress(member)));
             }

@@ -144,7 +144,8 @@ final class NettyNetwork implements Network {
                 .addListener(result -> {
                     if (!result.isSuccess()) {
                         Throwable cause = result.cause();
-                        loop.execute(() -> handler.onClosed(classifyFailure(cause), String.valueOf(cause.getMessage())));
+                        loop.execute(
+                                () -> handler.onClosed(classifyFailure(cause), String.valueOf(cause.getMessage())));
                     }
                 });
     }

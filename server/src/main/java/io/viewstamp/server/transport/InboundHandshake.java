@@ -49,8 +49,13 @@ final class InboundHandshake implements ChannelListener {
                 .build();
         String mismatch = findMismatch(hello, reply);
         if (mismatch != null) {
-            if (transport.getLogThrottle().tryAcquire(mismatch, channel.getLoop().getNanoTime())) {
-                LOG.warn("Refused a connection from {}: {}", channel.getConnection().getRemoteAddress(), mismatch);
+            if (transport
+                    .getLogThrottle()
+                    .tryAcquire(mismatch, channel.getLoop().getNanoTime())) {
+                LOG.warn(
+                        "Refused a connection from {}: {}",
+                        channel.getConnection().getRemoteAddress(),
+                        mismatch);
             }
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
         } else if (!hello.hasPeer()) {
@@ -74,7 +79,8 @@ final class InboundHandshake implements ChannelListener {
             return prefix + " has cluster_id=" + Transport.formatClusterId(reply.getClusterId())
                     + ", and the connecting side has cluster_id=" + Transport.formatClusterId(hello.getClusterId());
         }
-        if (!hello.getExpectedNodeName().isEmpty() && !hello.getExpectedNodeName().equals(reply.getNodeName())) {
+        if (!hello.getExpectedNodeName().isEmpty()
+                && !hello.getExpectedNodeName().equals(reply.getNodeName())) {
             return prefix + " is not the expected node " + RemoteText.sanitize(hello.getExpectedNodeName());
         }
         PeerHello peer = hello.getPeer();
@@ -98,7 +104,8 @@ final class InboundHandshake implements ChannelListener {
         PeerHello peer = hello.getPeer();
         boolean control = peer.getPurpose() == Purpose.CONTROL;
         List<Loop> replicaLoops = transport.getReplicaLoops();
-        Loop target = control ? transport.getControlLoop() : replicaLoops.get(transport.getLoopIndex(peer.getLoopIndex()));
+        Loop target =
+                control ? transport.getControlLoop() : replicaLoops.get(transport.getLoopIndex(peer.getLoopIndex()));
         channel.moveTo(target, () -> {
             channel.send(reply);
             transport.getConnections(target).addInbound(channel, peer);

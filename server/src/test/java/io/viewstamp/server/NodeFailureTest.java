@@ -1,0 +1,169 @@
+package io.viewstamp.server;
+
+import static io.viewstamp.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.Response;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults in a three-node cluster whose nodes have different loop counts. */
+class NodeFailureTest {
+    private static final long CLUSTER_ID = 0xaaaa;
+    private static final int KEY_COUNT = 40;
+
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(directory, CLUSTER_ID, 1, 2, 3);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    /** Writes enough for checkpoints and for the reclamation of WAL segments. */
+    private void writeKeys() throws IOException {
+        for (int index = 0; index < KEY_COUNT; index++) {
+            cluster.put("key" + index, createValue(index));
+        }
+        for (TestNode node : cluster.nodes) {
+            waitUntil(
+                    "a checkpoint exists",
+                    () -> node.dataDirectory.toFile().list((_, name) -> name.startsWith("checkpoint-")).length > 0);
+        }
+    }
+
+    private static String createValue(int index) {
+        return (index + ",").repeat(16_000);
+    }
+
+    private void verifyKeys() {
+        for (int index = 0; index < KEY_COUNT; index++) {
+            assertThat(cluster.get("key" + index)).isEqualTo(createValue(index));
+        }
+    }
+
+    /** Stops another node, so that a quorum needs {@code node}. */
+    private void requireInQuorum(TestNode node) {
+        cluster.waitUntilNormal(node);
+        cluster.nodes.stream()
+                .filter(other -> !other.equals(node))
+                .findFirst()
+                .orElseThrow()
+                .stop();
+        cluster.put("quorum", node.name);
+    }
+
+    @Test
+    void restartOfAllNodesKeepsAcknowledgedWrites() throws IOException {
+        writeKeys();
+        cluster.nodes.forEach(TestNode::stop);
+        cluster.nodes.forEach(TestNode::start);
+        verifyKeys();
+    }
+
+    @Test
+    void nodeWithEmptyDiskRecoversByStateTransfer() throws IOException {
+        writeKeys();
+        TestNode node = cluster.findPrimary();
+        node.stop();
+        Files.move(node.dataDirectory, directory.resolve("lost"));
+        verifyKeys();
+        node.start();
+        requireInQuorum(node);
+        verifyKeys();
+    }
+
+    @Test
+    void gracefulStopHandsOverThePrimary() {
+        cluster.put("key", "value");
+        List<TestNode> backups = cluster.findBackups();
+        TestNode node = cluster.findPrimary();
+        node.handOverAndStop();
+        assertThat(node.reports.get(cluster.groupId).serving()).isFalse();
+        assertThat(cluster.get("key")).isEqualTo("value");
+        assertThat(cluster.findPrimary()).isIn(backups);
+    }
+
+    @Test
+    void fullDiskFailsOverAndTheNodeRejoinsOnceSpaceIsFree() {
+        cluster.put("before", "1");
+        TestNode node = cluster.findPrimary();
+        node.disk.setFull(true);
+        cluster.put("during", "2");
+        waitUntil("the node has failed to reopen", () -> node.storageFailureCount.get() >= 2);
+        assertThat(cluster.findPrimary()).isNotEqualTo(node);
+        assertThat(node.openCount).hasValue(1);
+
+        node.disk.setFull(false);
+        requireInQuorum(node);
+        assertThat(node.openCount).hasValue(2);
+        assertThat(cluster.get("before")).isEqualTo("1");
+        assertThat(cluster.get("during")).isEqualTo("2");
+    }
+
+    @Test
+    void failedReplicaIsRebuiltWhileItsNodeKeepsRunning() throws IOException {
+        writeKeys();
+        TestNode node = cluster.findPrimary();
+        try (WireConnection connection = WireConnection.openClient(node.port)) {
+            node.failNextCommand.set(true);
+            Response response = connection.call(cluster.createPut("unknown", "1"));
+            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+        }
+        waitUntil("the replica has failed", () -> !node.replicaFailures.isEmpty());
+        assertThat(node.replicaFailures)
+                .singleElement()
+                .hasToString("java.lang.IllegalStateException: injected failure");
+        node.replicaFailures.clear();
+        verifyKeys();
+        requireInQuorum(node);
+        verifyKeys();
+        assertThat(node.openCount).hasValue(1);
+    }
+
+    @Test
+    void nodeOfAnotherClusterAtAFormerAddressIsRefused() throws IOException {
+        cluster.put("key", "ours");
+        TestNode former = cluster.findPrimary();
+        former.stop();
+        try (TestCluster other = new TestCluster(directory.resolve("other"), 0xbbbb, 1)) {
+            other.put("key", "theirs");
+            TestNode original = other.nodes.removeFirst();
+            original.stop();
+            other.nodes.add(new TestNode(
+                    original.name,
+                    former.port,
+                    original.dataDirectory,
+                    List.of(TestNode.formatAddress(cluster.findPrimary().port)),
+                    1));
+            other.nodes.getFirst().start();
+            cluster.nodes.remove(former);
+
+            try (WireConnection connection = WireConnection.open(former.port)) {
+                HelloReply reply = connection.exchangeHello(WireConnection.CLIENT_HELLO.toBuilder()
+                        .setClusterId(CLUSTER_ID)
+                        .build());
+                assertThat(reply.getFailure().getCode()).isEqualTo(FailureCode.HANDSHAKE_MISMATCH);
+                assertThat(reply.getFailure().getMessage()).contains("000000000000aaaa", "000000000000bbbb");
+            }
+            cluster.put("key", "still ours");
+            assertThat(other.get("key")).isEqualTo("theirs");
+            assertThat(cluster.get("key")).isEqualTo("still ours");
+        }
+    }
+}

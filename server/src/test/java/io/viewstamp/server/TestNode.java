@@ -1,0 +1,117 @@
+package io.viewstamp.server;
+
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.server.netty.NettyRuntime;
+import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.storage.StorageEnvironment;
+import io.viewstamp.storage.StorageOptions;
+import io.viewstamp.storage.WatermarkStore;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A node with real sockets and files, small thresholds and injectable faults. Each restart is like a reboot. */
+final class TestNode implements NodeObserver {
+    private static final NodeOptions OPTIONS =
+            new NodeOptions(NamespaceOptions.DEFAULT, 64 * 1024, 1, 100_000_000, 4 << 20, 1024, 500);
+
+    final String name;
+    final int port;
+    final Path dataDirectory;
+    final FillableDirectory disk;
+    final Map<Long, ReplicaReport> reports = new ConcurrentHashMap<>();
+    final List<Throwable> replicaFailures = new CopyOnWriteArrayList<>();
+    final List<Throwable> internalErrors = new CopyOnWriteArrayList<>();
+    final List<String> exitMessages = new CopyOnWriteArrayList<>();
+    final AtomicInteger storageFailureCount = new AtomicInteger();
+    final AtomicInteger openCount = new AtomicInteger();
+    final AtomicBoolean failNextCommand = new AtomicBoolean();
+
+    private final List<String> seeds;
+    private final int loopCount;
+    private NettyRuntime runtime;
+    private Node node;
+
+    TestNode(String name, int port, Path dataDirectory, List<String> seeds, int loopCount) {
+        this.name = name;
+        this.port = port;
+        this.dataDirectory = dataDirectory;
+        this.disk = new FillableDirectory(dataDirectory);
+        this.seeds = seeds;
+        this.loopCount = loopCount;
+    }
+
+    static String formatAddress(int port) {
+        return "127.0.0.1:" + port;
+    }
+
+    void start() {
+        reports.clear();
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+        runtime = new NettyRuntime(name, address, loopCount, exitMessages::add);
+        StorageEnvironment environment = new StorageEnvironment(
+                disk,
+                WatermarkStore.NONE,
+                runtime.createExecutor("wal", 1),
+                runtime.createExecutor("checkpoint", 1),
+                runtime::getNanoTime,
+                runtime.createRandom());
+        NodeIdentity identity = new NodeIdentity(name, formatAddress(port), "", seeds, Duration.ofMinutes(10));
+        node = new Node(
+                identity, OPTIONS, new StorageOptions(name, false, 4096, 256 << 10, 4), environment, runtime, this);
+        node.start().join();
+    }
+
+    void stop() {
+        if (node != null) {
+            node.stop().join();
+            runtime.close();
+            node = null;
+        }
+    }
+
+    void handOverAndStop() {
+        node.handOverAndStop().join();
+        stop();
+    }
+
+    @Override
+    public void onCommandExecuted(long groupId, long opNumber, byte[] command) {
+        if (!ControlPlane.isCatalogGroup(groupId) && failNextCommand.getAndSet(false)) {
+            throw new IllegalStateException("injected failure");
+        }
+    }
+
+    @Override
+    public void onReplicaChanged(long groupId, ReplicaReport report) {
+        reports.put(groupId, report);
+    }
+
+    @Override
+    public void onReplicaFailed(long groupId, Throwable cause) {
+        replicaFailures.add(cause);
+    }
+
+    @Override
+    public void onStorageFailed(Throwable cause) {
+        reports.clear();
+        storageFailureCount.incrementAndGet();
+    }
+
+    @Override
+    public void onInternalError(Throwable cause) {
+        internalErrors.add(cause);
+    }
+
+    @Override
+    public void onOpened() {
+        openCount.incrementAndGet();
+    }
+}
