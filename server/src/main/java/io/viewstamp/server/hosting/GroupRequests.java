@@ -56,7 +56,8 @@ final class GroupRequests {
             caller.getSource().abort("request id=" + requestId + " is already open");
             return;
         }
-        boolean admitted = request.hasWatch() || request.hasObserveLeader() || request.hasWatchGrants()
+        boolean stream = request.hasWatch() || request.hasObserveLeader() || request.hasWatchGrants();
+boolean admitted = stream
                 ? caller.tryOpenStream(requestId)
                 : caller.tryOpenRequest(requestId, weight, AdmissionControl.isRenewal(request));
         if (!admitted) {

@@ -338,6 +338,9 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         requests.resume();
         flushDeferred = false;
         callReplica(Replica::flush);
+        if (statusChanged) {
+            requestFlush();
+        }
     }
 
     private void publishStatus() {

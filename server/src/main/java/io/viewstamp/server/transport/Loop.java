@@ -32,7 +32,6 @@ public final class Loop implements Executor {
     private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
     private final ArrayDeque<FramedChannel> unflushedChannels = new ArrayDeque<>();
     private final Outbox[] outboxes;
-    private final Runnable iterationEndTask = () -> runGuarded(this::finishIteration);
     private boolean iterationEndRequested;
     private volatile boolean stopped;
 
@@ -167,7 +166,7 @@ public final class Loop implements Executor {
     private void requestIterationEnd() {
         if (!iterationEndRequested) {
             iterationEndRequested = true;
-            eventLoop.executeAfterIteration(iterationEndTask);
+            eventLoop.executeAfterIteration(() -> runGuarded(this::finishIteration));
         }
     }
 
