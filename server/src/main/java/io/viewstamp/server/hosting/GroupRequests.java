@@ -57,7 +57,7 @@ final class GroupRequests {
             return;
         }
         boolean stream = request.hasWatch() || request.hasObserveLeader() || request.hasWatchGrants();
-boolean admitted = stream
+        boolean admitted = stream
                 ? caller.tryOpenStream(requestId)
                 : caller.tryOpenRequest(requestId, weight, AdmissionControl.isRenewal(request));
         if (!admitted) {

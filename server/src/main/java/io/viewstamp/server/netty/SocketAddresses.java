@@ -7,7 +7,7 @@ import java.net.UnknownHostException;
 public final class SocketAddresses {
     private SocketAddresses() {}
 
-    /** @throws IllegalArgumentException if {@code address} is malformed */
+    /** Throws {@link IllegalArgumentException} if {@code address} is malformed. */
     public static InetSocketAddress parseUnresolved(String address) {
         int separatorIndex = address.lastIndexOf(':');
         String portText = address.substring(separatorIndex + 1);
