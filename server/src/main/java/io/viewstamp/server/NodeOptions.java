@@ -5,9 +5,9 @@ import io.viewstamp.statemachine.NamespaceOptions;
 /**
  * The sizes and thresholds of a node.
  *
- * @param minCheckpointLogBytes a replica takes a checkpoint when its log exceeds both this and its state's size
+ * @param minCheckpointLogBytes a replica takes a checkpoint when its log exceeds about this size and its last checkpoint's
  * @param maxConcurrentCheckpoints per replica loop
- * @param bulkBytesPerSecond the rate limit of state transfer, per receiving node
+ * @param bulkBytesPerSecond the rate limit of state transfer, per replica loop and receiving node
  * @param maxPeerQueueBytes buffered messages per peer connection, beyond which messages are dropped
  * @param maxOpenRequests per replica loop; a request counts once more for each 2 KiB of its size
  * @param maxParkMillis how long a request waits for a local replica that is between primaries

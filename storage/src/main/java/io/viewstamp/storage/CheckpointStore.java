@@ -118,6 +118,10 @@ final class CheckpointStore {
         return CheckpointFormat.loadContent(directory, file, loader);
     }
 
+    void preserveDamaged(CheckpointFile file) throws IOException {
+        directory.preserveDamaged(file.getName());
+    }
+
     byte[] readChunk(CheckpointFile file, long offset, int length) throws IOException {
         try (DataFile input = directory.openForReading(file.getName())) {
             byte[] chunk = new byte[length];

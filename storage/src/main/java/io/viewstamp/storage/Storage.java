@@ -92,14 +92,19 @@ public final class Storage implements Closeable {
 
     /**
      * Loads the checkpoint of a {@link StoredGroup} whose {@code checkpointOpNumber} is not 0, on the calling thread.
-     * Call it before the group's first write.
+     * Call it before the group's first write. A file that fails to load is kept in the damaged subdirectory.
      */
     public <T> T readCheckpoint(long groupId, CheckpointLoader<T> loader) throws IOException {
         CheckpointFile file = storedCheckpoints.get(groupId);
         if (file == null) {
             throw new IllegalArgumentException("groupId=" + groupId + " has no stored checkpoint");
         }
-        return checkpoints.load(file, loader);
+        try {
+            return checkpoints.load(file, loader);
+        } catch (IOException | RuntimeException e) {
+            checkpoints.preserveDamaged(file);
+            throw e;
+        }
     }
 
     /**

@@ -36,6 +36,9 @@ public final class NodeInstance {
     private static final Logger LOG = LoggerFactory.getLogger(NodeInstance.class);
     private static final int MAX_FORWARDED_MESSAGE_COUNT = 65_536;
 
+    /** Further clients are refused, so that they do not take the file descriptors that peers and the WAL need. */
+    private static final int MAX_CONNECTIONS = 16_384;
+
     private final NodeRuntime runtime;
     private final Supervisor supervisor;
     private final Transport transport;
@@ -70,7 +73,7 @@ public final class NodeInstance {
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
                 identity.advertisedAddress(),
-                options.maxPeerQueueBytes(),
+                MAX_CONNECTIONS, options.maxPeerQueueBytes(),
                 options.bulkBytesPerSecond());
         transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);
         context = new HostingContext(

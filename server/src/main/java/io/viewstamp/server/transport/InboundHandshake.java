@@ -58,6 +58,8 @@ final class InboundHandshake implements ChannelListener {
                         mismatch);
             }
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
+        } else if (!hello.hasPeer() && channel.getLoop().getChannels().size() > getMaxConnectionsPerLoop()) {
+            refuse(reply, FailureCode.OVERLOADED, "node " + reply.getNodeName() + " has too many connections");
         } else if (!hello.hasPeer()) {
             channel.send(reply);
             channel.setListener(transport.getListener().onClientConnected(channel));
@@ -67,6 +69,10 @@ final class InboundHandshake implements ChannelListener {
         } else {
             acceptPeer(hello, reply);
         }
+    }
+
+    private int getMaxConnectionsPerLoop() {
+        return transport.getSettings().maxConnections() / transport.getReplicaLoops().size();
     }
 
     private static @Nullable String findMismatch(Hello hello, HelloReply reply) {

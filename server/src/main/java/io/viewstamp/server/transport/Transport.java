@@ -27,8 +27,8 @@ public final class Transport {
     private final LogThrottle logThrottle = new LogThrottle();
     private volatile long clusterId;
 
-    /** This node's identity in handshakes, and the limits of each outgoing peer connection. */
-    public record Settings(String nodeName, String advertisedAddress, int maxQueueBytes, long bulkBytesPerSecond) {}
+    /** This node's identity in handshakes, its connection limit, and the limits of each outgoing peer connection. */
+    public record Settings(String nodeName, String advertisedAddress, int maxConnections, int maxQueueBytes, long bulkBytesPerSecond) {}
 
     /** @param errorHandler receives the exceptions that escape from a task, on that task's loop */
     public Transport(

@@ -31,7 +31,7 @@ class PeerLinkTest {
         peerSocket.setSoTimeout(60_000);
         runtime = new NettyRuntime("n1", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, events::add);
         Transport transport = new Transport(
-                new Transport.Settings("n1", "127.0.0.1:1", 1 << 20, 1 << 20),
+                new Transport.Settings("n1", "127.0.0.1:1", 1, 1 << 20, 1 << 20),
                 runtime,
                 new Recorder(),
                 error -> events.add(error.toString()));
