@@ -73,7 +73,8 @@ public final class NodeInstance {
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
                 identity.advertisedAddress(),
-                MAX_CONNECTIONS, options.maxPeerQueueBytes(),
+                MAX_CONNECTIONS,
+                options.maxPeerQueueBytes(),
                 options.bulkBytesPerSecond());
         transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);
         context = new HostingContext(

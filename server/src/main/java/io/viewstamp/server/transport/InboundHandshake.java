@@ -72,7 +72,8 @@ final class InboundHandshake implements ChannelListener {
     }
 
     private int getMaxConnectionsPerLoop() {
-        return transport.getSettings().maxConnections() / transport.getReplicaLoops().size();
+        return transport.getSettings().maxConnections()
+                / transport.getReplicaLoops().size();
     }
 
     private static @Nullable String findMismatch(Hello hello, HelloReply reply) {

@@ -28,7 +28,12 @@ public final class Transport {
     private volatile long clusterId;
 
     /** This node's identity in handshakes, its connection limit, and the limits of each outgoing peer connection. */
-    public record Settings(String nodeName, String advertisedAddress, int maxConnections, int maxQueueBytes, long bulkBytesPerSecond) {}
+    public record Settings(
+            String nodeName,
+            String advertisedAddress,
+            int maxConnections,
+            int maxQueueBytes,
+            long bulkBytesPerSecond) {}
 
     /** @param errorHandler receives the exceptions that escape from a task, on that task's loop */
     public Transport(
