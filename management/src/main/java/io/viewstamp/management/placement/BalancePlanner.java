@@ -5,8 +5,11 @@ import static io.viewstamp.management.placement.ClusterView.REPLICA_WEIGHT;
 import io.viewstamp.management.placement.MemberSelector.Candidate;
 import io.viewstamp.management.placement.Step.Claim;
 import io.viewstamp.management.placement.Step.Reason;
+import io.viewstamp.management.wire.MemberEntry;
 import io.viewstamp.management.wire.PermitKind;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,9 @@ final class BalancePlanner {
 
     /** How far a node's weight may be from the planner's view of it. Twice this is less than the minimum gain. */
     private static final long WEIGHT_TOLERANCE = REPLICA_WEIGHT / 8;
+
+    /** In replicas or primaries; it admits the mean and one more or fewer. */
+    private static final double MAX_TOLERATED_DEVIATION = 1.5;
 
     private final ClusterView cluster;
     private final MemberSelector selector;
@@ -36,6 +42,7 @@ final class BalancePlanner {
     Step planReplicaMove(List<LedGroup> groups) {
         Step bestStep = null;
         long bestGain = MIN_GAIN_WEIGHT - 1;
+        boolean balanced = areAllNearMean(node -> (double) cluster.getNodeWeight(node) / REPLICA_WEIGHT);
         for (LedGroup group : groups) {
             for (String source : group.getBackups()) {
                 if (!backoffs.isAvailable(source)) {
@@ -49,6 +56,8 @@ final class BalancePlanner {
                             - cluster.getReplicaWeight(group.getGroupId());
                     if (candidate.zoneOverlap() < sourceOverlap) {
                         gain += Long.MAX_VALUE / 2;
+                    } else if (balanced || skewsReplicaCounts(group, source, candidate.node())) {
+                        continue;
                     }
                     // A margin keeps the candidates' order, and its random draw, decisive among near-equal gains.
                     long requiredGain = bestStep == null ? bestGain : bestGain + REPLICA_WEIGHT / 2;
@@ -65,6 +74,9 @@ final class BalancePlanner {
     /** Returns a transfer to the backup with the fewest primaries, if it has at least two fewer than this node. */
     @Nullable
     Step planPrimaryTransfer(List<LedGroup> groups) {
+        if (areAllNearMean(node -> cluster.getLoad(node).getPrimaryCount())) {
+            return null;
+        }
         int limit = cluster.getLoad(cluster.getOwnName()).getPrimaryCount() - 2;
         Step bestStep = null;
         int bestCount = limit + 1;
@@ -79,6 +91,28 @@ final class BalancePlanner {
             }
         }
         return bestStep;
+    }
+
+    /**
+     * Within the tolerance a move gains less than its epoch or view change costs. The test covers all nodes, because a
+     * primary may reach a distant node only through a chain of transfers between nodes that are near the mean.
+     */
+    private boolean areAllNearMean(ToDoubleFunction<String> metric) {
+        DoubleSummaryStatistics values = cluster.membership().getEntries().stream()
+                .map(MemberEntry::getName)
+                .filter(cluster::acceptsReplicas)
+                .mapToDouble(metric)
+                .summaryStatistics();
+        double mean = values.getAverage();
+        double deviation = Math.max(values.getMax() - mean, mean - values.getMin());
+        return deviation < Math.min(MAX_TOLERATED_DEVIATION, mean / 4);
+    }
+
+    /** A node that is heavy with bytes must give up large replicas; otherwise it ends with only those. */
+    private boolean skewsReplicaCounts(LedGroup group, String source, String destination) {
+        int replicaCount = cluster.getLoad(source).getReplicaCount();
+        return replicaCount <= cluster.getLoad(destination).getReplicaCount()
+                && cluster.getReplicaWeight(group.getGroupId()) * replicaCount < cluster.getNodeWeight(source);
     }
 
     /** The source is asked first, because a grant of the destination starts a learner. */

@@ -1,0 +1,183 @@
+package io.viewstamp.management;
+
+import io.viewstamp.management.node.GossipManager;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** One simulated process, with a disk that outlives it. */
+final class TestNode implements ManagerHost {
+    static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
+
+    final int index;
+    final String name;
+    final String zone;
+    final Map<String, byte[]> records = new TreeMap<>();
+    final Map<Long, LocalReplica> replicas = new TreeMap<>();
+    final Set<String> contactedAddresses = new HashSet<>();
+    String address;
+    Manager manager;
+    boolean running;
+    long syncStallNanos;
+    long loopStallNanos;
+    long sentMessageCount;
+    long sentBytes;
+    int unreachableVerdictCount;
+
+    private final TestCluster cluster;
+    private final Map<String, String> peerAddresses = new HashMap<>();
+    private final ArrayDeque<Runnable> dueTimers = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> unreadMessages = new ArrayDeque<>();
+    private boolean paused;
+    private int runNumber;
+
+    TestNode(TestCluster cluster, int index) {
+        this.cluster = cluster;
+        this.index = index;
+        name = "n" + index;
+        zone = "zone-" + index % cluster.zoneCount;
+        address = "address-" + index;
+    }
+
+    void start() {
+        running = true;
+        cluster.nodesByAddress.put(address, this);
+        ManagerSettings settings = new ManagerSettings(
+                name,
+                address,
+                zone,
+                List.of("address-0", "address-1"),
+                REPLACEMENT_TIMEOUT,
+                ManagerSettings.DEFAULT_FAILURE_TIMEOUT,
+                cluster.preferredPeerCount);
+        manager = new GossipManager(settings, this, cluster.protocol.createController(this));
+        manager.start(records, List.copyOf(replicas.values()));
+    }
+
+    void kill() {
+        running = false;
+        runNumber++;
+        peerAddresses.clear();
+        cluster.nodesByAddress.remove(address);
+    }
+
+    void wipeDisk() {
+        records.clear();
+        replicas.clear();
+    }
+
+    /** On resumption timers run before messages, which is the order that risks false suspicions. */
+    void pauseFor(Duration duration) {
+        paused = true;
+        cluster.schedule(duration.toNanos(), () -> {
+            paused = false;
+            while (!dueTimers.isEmpty()) {
+                dueTimers.removeFirst().run();
+            }
+            while (!unreadMessages.isEmpty()) {
+                unreadMessages.removeFirst().run();
+            }
+        });
+    }
+
+    boolean isResponsive() {
+        return running && !paused;
+    }
+
+    @Override
+    public long getNanoTime() {
+        return cluster.nowNanos;
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return 1_700_000_000_000_000L + cluster.nowNanos / 1000;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return cluster.random;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable action) {
+        scheduleInRun(delayNanos, dueTimers, action);
+    }
+
+    @Override
+    public void setPeerAddress(String node, String peerAddress) {
+        peerAddresses.put(node, peerAddress);
+    }
+
+    @Override
+    public void sendMessage(String node, byte[] message) {
+        String peerAddress = peerAddresses.get(node);
+        if (!cluster.nodesByAddress.containsKey(peerAddress)) {
+            schedule(1_000_000, () -> manager.onPeerRefused(node));
+        }
+        sendMessageToAddress(peerAddress, message);
+    }
+
+    @Override
+    public void sendMessageToAddress(String peerAddress, byte[] message) {
+        sentMessageCount++;
+        sentBytes += message.length;
+        contactedAddresses.add(peerAddress);
+        TestNode receiver = cluster.nodesByAddress.get(peerAddress);
+        if (receiver != null && !cluster.cutLinks.test(this, receiver)) {
+            // A constant delay per link keeps its messages in order, as TCP does.
+            long delayNanos = 200_000 + (index * 31L + receiver.index) % 20 * 100_000;
+            receiver.scheduleInRun(
+                    delayNanos, receiver.unreadMessages, () -> receiver.manager.onMessage(name, message));
+        }
+    }
+
+    @Override
+    public void storeRecord(String key, byte[] value, Runnable onDurable) {
+        schedule(2_000_000, () -> {
+            records.put(key, value);
+            onDurable.run();
+        });
+    }
+
+    @Override
+    public long getSyncStallNanos() {
+        return syncStallNanos;
+    }
+
+    @Override
+    public long getLoopStallNanos() {
+        return loopStallNanos;
+    }
+
+    @Override
+    public void onReachabilityChanged(String node, boolean reachable) {
+        unreachableVerdictCount += reachable ? 0 : 1;
+    }
+
+    @Override
+    public void onClusterIdChanged(long clusterId) {}
+
+    @Override
+    public void onGroupChanged(GroupDescriptor descriptor) {}
+
+    @Override
+    public void onMemberChanged(Member member) {}
+
+    private void scheduleInRun(long delayNanos, ArrayDeque<Runnable> backlog, Runnable action) {
+        int scheduledRunNumber = runNumber;
+        cluster.schedule(delayNanos, () -> {
+            if (scheduledRunNumber == runNumber && paused) {
+                backlog.add(action);
+            } else if (scheduledRunNumber == runNumber) {
+                action.run();
+            }
+        });
+    }
+}
