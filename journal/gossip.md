@@ -1,0 +1,28 @@
+# Gossip over TCP at a constant cost per node
+
+**Problem.** SWIM picks random peers, which over TCP opens a connection to every node. Its "dead" messages also spread
+across a healed split and evict nodes that are alive on the receiving side.
+
+**Choice.**
+- A node gossips only with its predecessor and successor on three hash rings. New entries are flooded there after 40 ms.
+  Each neighbor is probed once a second, and the answer carries a root hash; a mismatch starts anti-entropy over 256 buckets.
+- Only suspicion is gossiped. Each node derives death from its own timer, which stops while the node is paused. After a
+  heal, the other side's verdicts are suspicions that their subjects refute.
+- Each dead node gets about two pings a second from the whole cluster, so a split heals without seeds.
+- Loads are derived from descriptors and primary hints instead of being gossiped, so an idle cluster changes no entry.
+
+Random peers and Chord-style fingers were rejected without building them: connections grow with n and log n.
+
+**Measured** on a simulated network with 0.2-2 ms of delay and no connection set-up time (`ScaleTest`, with
+`-Dviewstamp.test.nodeCount=600`). Traffic includes heartbeats and excludes framing. CPU was not measured.
+
+| Nodes | Groups | Idle messages/s per node | Idle bytes/s per node | Most peers of one node | A change reaches all |
+|---|---|---|---|---|---|
+| 60 | 300 | 105 | 1,993 | 25 | 140 ms |
+| 600 | 3,000 | 109 | 2,086 | 33 | 220 ms |
+
+After a 40 s split of 60 nodes into 25 and 35, in which at least 200 reconfigurations occurred, all nodes agreed and no
+stale replica ran 300 ms after the heal (`GossipTest`). Real TCP adds the time to reconnect.
+
+**Cost.** Every node holds every descriptor, and the entries of deleted groups and removed nodes are kept forever. A node
+that is cut off alone probes only its current neighbors, so it marks the rest of a large cluster dead gradually.
