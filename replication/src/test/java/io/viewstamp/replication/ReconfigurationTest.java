@@ -1,0 +1,119 @@
+package io.viewstamp.replication;
+
+import static io.viewstamp.replication.StoredReplica.Condition.UNVERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.viewstamp.replication.Message.PrepareOk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReconfigurationTest extends ScriptedGroupTest {
+    /** A and B commit "w" and the move to B, C and D. Only A knows it; neither C nor D holds "w". */
+    private void commitMoveOnAAndBAlone() {
+        group.requestMembers("B", "C", "D");
+        group.dropRule = packet -> packet.to().equals("C") || packet.to().equals("D");
+        group.holdRule = packet -> packet.from().equals("D");
+        group.commit("w");
+        group.holdRule = _ -> false;
+        group.dropRule = packet -> packet.to().equals("C")
+                || packet.to().equals("D")
+                || packet.envelope().epoch() > 0;
+        group.deliverHeld();
+        assertThat(a.getStatus()).isEqualTo(ReplicaStatus.RETIRING);
+        assertThat(d.commands).isEmpty();
+    }
+
+    @Test
+    void swapsResizesAndLeavesTombstones() {
+        group.commit("w");
+        group.reconfigure("B", "C", "D");
+        group.reconfigure("B", "C", "D", "E", "F");
+        group.reconfigure("D", "E", "F");
+        assertThat(List.of(a, b, c)).allMatch(node -> node.getStatus() == ReplicaStatus.RETIRED);
+        group.reconfigure("A", "E", "F");
+        group.assertConverges("w");
+        assertThat(group.countEvents(ProtocolEvent.VIEW_CHANGE_STARTED)).isZero();
+    }
+
+    @Test
+    void rejectsAStepOfTwoSwaps() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> a.replica.requestReconfiguration(0, List.of("A", "D", "E")));
+    }
+
+    @Test
+    void replacedMemberKeepsItsStateUntilANewMajorityHasIt() {
+        commitMoveOnAAndBAlone();
+        b.wipe(a.replica.getConfiguration());
+        group.assertConverges("w");
+        assertThat(a.getStatus()).isEqualTo(ReplicaStatus.RETIRED);
+    }
+
+    @Test
+    void newMembersThatRebootWithoutTheEpochsStateFetchItFromThePreviousOnes() {
+        commitMoveOnAAndBAlone();
+        List.of(a, c, d).forEach(TestNode::reboot);
+        b.wipe(a.replica.getConfiguration());
+        group.assertConverges("w");
+        assertThat(group.countEvents(ProtocolEvent.GROUP_RECOVERY_FETCHED_EPOCH_START))
+                .isPositive();
+    }
+
+    @Test
+    void reconfigurationStaysTheLastEntryAfterAViewChange() {
+        group.dropRule = packet -> packet.is(PrepareOk.class);
+        group.requestMembers("A", "B", "D");
+        group.run(100);
+        assertThat(a.replica.isAcceptingCommands()).isFalse();
+        a.kill();
+        group.assertConverges();
+
+        assertThat(group.countEvents(ProtocolEvent.RECONFIGURATION_INHERITED)).isEqualTo(1);
+        assertThat(d.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
+    }
+
+    @Test
+    void newsOfALaterEpochAbortsARecoveryOfTheOldOne() {
+        TestNode.Disk oldA = a.durableDisk;
+        group.isolate("B");
+        group.reconfigure("A", "C", "D");
+        group.reconfigure("C", "D", "E");
+        group.isolate("C");
+        group.run(1_000);
+        group.commit("w");
+
+        group.heal();
+        List.of("D", "E").forEach(group::isolate);
+        a.restart(oldA, UNVERIFIED);
+        b.reboot();
+        group.run(10_000);
+        assertThat(List.of(a, b)).allMatch(node -> node.getStatus() == ReplicaStatus.RETIRED);
+        group.assertConverges("w");
+    }
+
+    /** B votes in the new epoch, is wiped, and recovers in the old epoch, whose other members missed the commit. */
+    @Test
+    void memberThatRecoveredInTheOldEpochRecoversAgainInTheNewOne() {
+        group.dropRule = packet -> packet.envelope().epoch() > 0
+                && (packet.to().equals("B") || packet.to().equals("C"));
+        group.requestMembers("A", "B", "D");
+        group.run(300);
+        group.commit("w");
+
+        group.isolate("D");
+        a.wipe(group.initial);
+        group.dropRule = _ -> false;
+        group.run(10_000);
+        assertThat(a.replica.getConfiguration().epoch()).isEqualTo(1);
+        assertThat(group.findPrimary()).isNull();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void learnerThatNobodyNeedsRetires() {
+        d.startLearner(group.initial);
+        group.run(15_000);
+        assertThat(d.getStatus()).isEqualTo(ReplicaStatus.RETIRED);
+    }
+}

@@ -1,0 +1,259 @@
+package io.viewstamp.replication;
+
+import static io.viewstamp.replication.StoredReplica.Condition.CORRUPT;
+import static io.viewstamp.replication.StoredReplica.Condition.CURRENT;
+import static io.viewstamp.replication.StoredReplica.Condition.UNVERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.replication.Message.DoGroupRecovery;
+import io.viewstamp.replication.Message.DoViewChange;
+import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.RecoveryPollResponse;
+import io.viewstamp.replication.Message.StartView;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest extends ScriptedGroupTest {
+    private void rebootAll() {
+        List.of(a, b, c).forEach(TestNode::reboot);
+    }
+
+    /** Leaves a DoViewChange of {@code voter} for {@code view} in {@code group.held}; nobody else hears of the view. */
+    private void holdVote(TestNode voter, long view) {
+        group.holdRule = packet -> packet.is(DoViewChange.class);
+        group.dropRule = packet -> packet.from().equals(voter.name);
+        raiseView(voter, voter.name.equals("A") ? "B" : "A", view);
+        assertThat(group.held).hasSize(1);
+        group.heal();
+    }
+
+    /** With two wipes, an incarnation derived from the disk alone would repeat. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void discardsTheVoteOfAnEarlierIncarnation(int wipeCount) {
+        if (wipeCount == 2) {
+            c.wipe(group.initial);
+            group.run(200);
+        }
+        holdVote(c, 1);
+        c.wipe(group.initial);
+        group.run(200);
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
+        group.dropRule = packet -> packet.to().equals("B") || packet.from().equals("B");
+        group.commit("w");
+        group.deliverHeld();
+
+        assertThat(b.replica.getReport().lastNormalView()).isZero();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void oldDiskWaitsWhileTheOtherHolderOfAWriteIsCutOff() {
+        TestNode.Disk oldDisk = b.durableDisk;
+        commitWithoutC("w");
+        group.isolate("A");
+        b.restart(oldDisk, UNVERIFIED);
+        group.run(30_000);
+
+        assertThat(b.getStatus()).isEqualTo(ReplicaStatus.RECOVERING);
+        assertThat(group.findPrimary()).isNull();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void groupRecoveryNeedsEveryMember() {
+        TestNode.Disk oldDisk = b.durableDisk;
+        commitWithoutC("w");
+        a.kill();
+        b.restart(oldDisk, UNVERIFIED);
+        c.reboot();
+        group.run(30_000);
+        assertThat(group.findPrimary()).isNull();
+
+        a.reboot();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void answersToAnEarlierGroupRecoveryStartNoLaterView() {
+        group.holdRule = packet -> packet.is(DoGroupRecovery.class) || packet.is(RecoveryPollResponse.class);
+        rebootAll();
+        for (int step = 0; step < 20; step++) {
+            group.run(100);
+            List.copyOf(group.held).stream()
+                    .filter(packet -> packet.is(RecoveryPollResponse.class))
+                    .forEach(group::deliver);
+        }
+        assertThat(group.held).anyMatch(packet -> packet.is(DoGroupRecovery.class));
+        group.dropRule = group.holdRule;
+        group.holdRule = _ -> false;
+        group.run(3_000);
+        group.assertConverges();
+        commitWithoutC("w");
+        group.deliverHeld();
+        group.assertConverges("final0", "w");
+    }
+
+    @Test
+    void groupRecoveryVoidsADelayedVoteAtEveryMember() {
+        holdVote(a, 2);
+        group.dropRule = packet -> packet.is(Message.Recovery.class);
+        a.wipe(group.initial);
+        b.reboot();
+        group.run(1_000);
+        assertThat(b.serving).isTrue();
+        assertThat(b.replica.getReport().view()).isEqualTo(1);
+        group.dropRule = packet -> packet.to().equals("C") || packet.from().equals("C");
+        group.commit("w");
+        group.deliverHeld();
+
+        assertThat(c.replica.getReport().view()).isEqualTo(1);
+        group.assertConverges("w");
+    }
+
+    @Test
+    void recoversTheLogThatThePrimaryHoldsOnlyInMemory() {
+        group.holdRule = packet -> packet.is(PrepareOk.class) && packet.from().equals("C");
+        group.dropRule = packet -> packet.to().equals("B") && packet.is(Message.Prepare.class);
+        c.wipe(group.initial);
+        group.run(200);
+        a.diskStalled = true;
+        group.submit(a, "w");
+        a.diskStalled = false;
+        c.wipe(group.initial);
+        group.run(200);
+
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
+        assertThat(c.replica.getReport().opNumber())
+                .isEqualTo(a.replica.getReport().opNumber());
+        group.deliverHeld();
+        a.kill();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void rolledBackMemberIgnoresADuplicateStartViewOfAGroupRecovery() {
+        group.holdRule = packet -> packet.is(StartView.class) && packet.to().equals("B");
+        rebootAll();
+        group.run(1_000);
+        TestNode.Disk oldDisk = b.durableDisk;
+        List<TestGroup.Packet> startViews = List.copyOf(group.held);
+        assertThat(startViews).isNotEmpty();
+        group.heal();
+        group.deliverHeld();
+        commitWithoutC("w");
+
+        group.isolate("A");
+        b.restart(oldDisk, UNVERIFIED);
+        startViews.forEach(group::deliver);
+        group.run(10_000);
+        assertThat(b.getStatus()).isEqualTo(ReplicaStatus.RECOVERING);
+        group.assertConverges("w");
+    }
+
+    @Test
+    void rebootedReplicaKeepsItsUncommittedSuffix() {
+        commitWithoutC("w");
+        a.wipe(group.initial);
+        b.reboot();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void secondRestartDoesNotCompleteARecovery() {
+        group.isolate("B");
+        b.reboot();
+        group.run(100);
+        b.restart();
+        assertThat(b.getStatus()).isEqualTo(ReplicaStatus.RECOVERING);
+    }
+
+    @Test
+    void powerLossOfAllMembersIsNoLossOfState() {
+        group.commit("w");
+        List.of(a, b, c).forEach(node -> node.diskStalled = true);
+        group.submit(a, "torn");
+        rebootAll();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void corruptLogNeverWinsGroupRecovery() {
+        commitWithoutC("w");
+        group.dropRule = packet -> packet.is(StartView.class);
+        raiseView(b, "A", 1);
+        assertThat(b.replica.getReport().lastNormalView()).isEqualTo(1);
+        rebootAll();
+        b.restart(b.durableDisk, CORRUPT);
+        group.assertConverges("w");
+    }
+
+    @Test
+    void refusesServiceAfterMoreThanFKnownLosses() {
+        group.commit("w");
+        a.wipe(group.initial);
+        b.wipe(group.initial);
+        c.reboot();
+        group.run(30_000);
+
+        assertThat(group.findPrimary()).isNull();
+        assertThat(group.countEvents(ProtocolEvent.GROUP_RECOVERY_REFUSED)).isPositive();
+    }
+
+    @Test
+    void declarationLetsTheRemainingMembersRecover() {
+        commitWithoutC("w");
+        a.kill();
+        b.reboot();
+        group.run(5_000);
+        assertThat(group.findPrimary()).isNull();
+
+        b.replica.declareLost(0, "A");
+        c.replica.declareLost(0, "A");
+        group.assertConverges("w");
+
+        a.restart();
+        group.assertConverges("w");
+        assertThat(a.exited).isTrue();
+    }
+
+    @Test
+    void earlierCopyOfAMemberConfirmsNoRead() {
+        TestNode.Disk firstCopy = b.durableDisk;
+        b.wipe(group.initial);
+        group.run(200);
+        a.paused = true;
+        group.run(200);
+        group.commit("w");
+
+        group.isolate("C");
+        b.restart(firstCopy, CURRENT);
+        a.paused = false;
+        var read = group.startRead(a);
+        group.run(200);
+
+        assertThat(read).isFalse();
+        assertThat(b.exited).isTrue();
+        group.assertConverges("w");
+    }
+
+    @Test
+    void recoveryOfABackupChangesNoView() {
+        group.commit("w");
+        c.wipe(group.initial);
+        group.assertConverges("w");
+        assertThat(group.countEvents(ProtocolEvent.VIEW_CHANGE_STARTED)).isZero();
+    }
+
+    @Test
+    void singleMemberRecoversAndGrows() {
+        var single = new TestGroup(1, "A");
+        single.commit("w");
+        single.getNode("A").reboot();
+        single.run(100);
+        single.reconfigure("A", "B", "C");
+        single.assertConverges("w");
+    }
+}
