@@ -1,6 +1,7 @@
 package io.viewstamp.replication;
 
 import java.util.List;
+import java.util.NavigableMap;
 
 /** One member of one group. All methods run on one thread, and never from within a call to the host. */
 public interface Replica {
@@ -57,6 +58,9 @@ public interface Replica {
 
     /** Returns the highest op-number that was passed to the host or covered by an installed checkpoint. */
     long getCommitNumber();
+
+    /** Returns the commands after the commit number, ordered by op-number, for a forced recovery. */
+    NavigableMap<Long, byte[]> getUncommittedCommands();
 
     /** Returns the latest committed configuration that this replica knows. */
     Configuration getConfiguration();

@@ -2,6 +2,8 @@ package io.viewstamp.replication;
 
 import io.viewstamp.replication.Metadata.Mode;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The {@link Replica}: its start modes, and the entry points that drive the current role. */
 public final class ViewstampedReplica implements Replica {
@@ -223,6 +225,18 @@ public final class ViewstampedReplica implements Replica {
     @Override
     public long getCommitNumber() {
         return state.getCommitNumber();
+    }
+
+    @Override
+    public NavigableMap<Long, byte[]> getUncommittedCommands() {
+        var commands = new TreeMap<Long, byte[]>();
+        for (long opNumber = state.getCommitNumber() + 1; opNumber <= state.getOpNumber(); opNumber++) {
+            byte[] entry = state.log.getEntry(opNumber);
+            if (LogEntries.isCommand(entry)) {
+                commands.put(opNumber, entry);
+            }
+        }
+        return commands;
     }
 
     @Override

@@ -1,13 +1,12 @@
 package io.viewstamp.server;
 
-import com.google.protobuf.ByteString;
-import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.statemachine.GroupService;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -79,8 +78,11 @@ public interface DataPlane {
     /** Collects a current report of every local replica, tombstones included. */
     void collectReports(Consumer<List<HostedReplica>> callback);
 
-    /** Reads keys from the local replica in any status; see {@code GroupService.exportKeys}. Null if not hosted. */
-    void exportKeys(long groupId, ByteString fromKey, int maxBytes, Consumer<@Nullable List<KeyValue>> callback);
+    /**
+     * Builds a private copy of the local replica's state, in any status, with its uncommitted commands applied: some of
+     * them may have been acknowledged. Passes null if the node runs no replica of the group.
+     */
+    void copyState(long groupId, Consumer<@Nullable GroupService> callback);
 
     /** Handles a unary group request on this node with a node's rights. The callback runs exactly once. */
     void callLocalGroup(Request request, Consumer<Response> callback);

@@ -13,6 +13,9 @@ public final class AdminCall extends AnyNodeCall {
     public AdminCall(ClientCore core, AdminRequest request, long deadlineNanos, Completion completion) {
         super(core, deadlineNanos, true, completion);
         this.request = request.toBuilder();
+        if (request.getRequestToken() == 0) {
+            this.request.setRequestToken(core.getRandom().nextLong(1, Long.MAX_VALUE));
+        }
         if (request.hasInit() && request.getInit().getClusterId() == 0) {
             this.request.getInitBuilder().setClusterId(core.getRandom().nextLong(1, Long.MAX_VALUE));
         }

@@ -3,12 +3,9 @@ package io.viewstamp.server.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.Empty;
-import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.control.ControlProto.Call;
 import io.viewstamp.server.control.ControlProto.DeclareLost;
-import io.viewstamp.server.control.ControlProto.ExportKeys;
 import io.viewstamp.server.control.ControlProto.ProbeReply;
 import io.viewstamp.server.control.ControlProto.Reply;
 import io.viewstamp.server.control.ControlProto.TransferPrimary;
@@ -16,18 +13,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs the calls of other nodes' control planes. */
 final class CallHandler {
-    private static final int EXPORT_PAGE_BYTES = 256 * 1024;
-
     private final ControlContext context;
     private final CatalogAcceptor acceptor;
     private final GroupStarter starter;
     private final CatalogHost catalogHost;
+    private final KeyExporter exporter;
 
     CallHandler(ControlContext context, CatalogAcceptor acceptor, GroupStarter starter, CatalogHost catalogHost) {
         this.context = context;
         this.acceptor = acceptor;
         this.starter = starter;
         this.catalogHost = catalogHost;
+        this.exporter = new KeyExporter(context);
     }
 
     CompletableFuture<Reply.Builder> handle(Call call) {
@@ -49,7 +46,7 @@ final class CallHandler {
             }
             case CATALOG_REQUEST -> catalogHost.handle(call.getCatalogRequest()).thenApply(reply::mergeFrom);
             case SURVEY -> ClusterSurvey.answer(context, call.getSurvey()).thenApply(reply::setSurvey);
-            case EXPORT_KEYS -> exportKeys(call.getExportKeys()).thenApply(reply::setKeys);
+            case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case TRANSFER_PRIMARY -> {
                 TransferPrimary transfer = call.getTransferPrimary();
@@ -58,20 +55,6 @@ final class CallHandler {
             }
             case BODY_NOT_SET -> throw Arguments.reject("the call has no body that this release knows");
         };
-    }
-
-    private CompletableFuture<ImportRequest> exportKeys(ExportKeys request) {
-        CompletableFuture<ImportRequest> result = new CompletableFuture<>();
-        context.dataPlane().exportKeys(request.getGroupId(), request.getFromKey(), EXPORT_PAGE_BYTES, keys -> {
-            if (keys == null) {
-                result.completeExceptionally(new ControlException(
-                        FailureCode.UNAVAILABLE,
-                        "node " + context.identity().name() + " has no replica of group " + request.getGroupId()));
-            } else {
-                result.complete(ImportRequest.newBuilder().addAllKeyValues(keys).build());
-            }
-        });
-        return result;
     }
 
     private CompletableFuture<Empty> declareLost(DeclareLost request) {

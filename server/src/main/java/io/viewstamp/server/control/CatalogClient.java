@@ -66,11 +66,14 @@ final class CatalogClient {
     private final class ForwardedRequest {
         private final AdminRequest request;
         private final long deadlineNanos;
-        private final long requestToken = context.dataPlane().getRandom().nextLong() | 1;
         private boolean outcomeUnknown;
 
         ForwardedRequest(AdminRequest request, long deadlineNanos) {
-            this.request = request;
+            this.request = request.getRequestToken() != 0
+                    ? request
+                    : request.toBuilder()
+                            .setRequestToken(context.dataPlane().getRandom().nextLong() | 1)
+                            .build();
             this.deadlineNanos = deadlineNanos;
         }
 
@@ -103,7 +106,6 @@ final class CatalogClient {
             long primaryTimeoutMillis = remainingMillis - Math.min(remainingMillis / 10, 250);
             Call.Builder call = Call.newBuilder()
                     .setCatalogRequest(CatalogRequest.newBuilder()
-                            .setRequestToken(requestToken)
                             .setRequest(request.toBuilder().setTimeoutMillis((int) primaryTimeoutMillis)));
             CompletableFuture<Reply> reply =
                     context.rpc().call(node, call, Math.min(remainingMillis, NodeRpc.UPDATE_TIMEOUT_MILLIS));

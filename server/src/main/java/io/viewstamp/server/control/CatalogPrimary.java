@@ -87,7 +87,7 @@ final class CatalogPrimary {
         if (!request.hasRequest()) {
             return store.read(request.getResolve()).thenApply(this::createGroupReply);
         }
-        long token = request.getRequestToken();
+        long token = request.getRequest().getRequestToken();
         CompletableFuture<Reply> running = runningRequests.get(token);
         if (running != null) {
             return running;

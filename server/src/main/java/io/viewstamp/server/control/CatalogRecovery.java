@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,13 +23,26 @@ final class CatalogRecovery {
         this.starter = starter;
     }
 
-    /** Replaces the catalog only if more than f of its members are known to have lost their state. */
+    /**
+     * Replaces the catalog if more than f of its members are known to have lost their state, and fails if it needs a
+     * decision by the operator.
+     */
     CompletableFuture<GroupDescriptor> recoverIfLost(long deadlineNanos) {
         GroupDescriptor catalog = context.requireCatalog();
-        return ClusterSurvey.collect(context, List.of(catalog.groupId()))
-                .thenCompose(survey -> new GroupHealth(context, catalog, survey).isLost()
-                        ? recover(deadlineNanos)
-                        : completedFuture(catalog));
+        return ClusterSurvey.collect(context, List.of(catalog.groupId())).thenCompose(survey -> {
+            GroupHealth health = new GroupHealth(context, catalog, survey);
+            if (health.isLost()) {
+                return recover(deadlineNanos);
+            }
+            NamespaceStatus status = health.describe();
+            if (!status.getRemedy().isEmpty()) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "forced recovery needs the catalog, which waits for " + status.getWaitingFor() + "; remedy: "
+                                + status.getRemedy());
+            }
+            return completedFuture(catalog);
+        });
     }
 
     CompletableFuture<GroupDescriptor> recover(long deadlineNanos) {

@@ -83,6 +83,7 @@ final class ClusterSurvey {
                 .setEpoch(report.configuration().epoch())
                 .addAllMembers(report.configuration().members())
                 .setView(report.view())
+                .setLastNormalView(report.lastNormalView())
                 .setServing(report.serving())
                 .setOpNumber(report.opNumber())
                 .setCommitNumber(report.commitNumber())

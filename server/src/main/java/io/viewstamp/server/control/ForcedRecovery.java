@@ -1,6 +1,5 @@
 package io.viewstamp.server.control;
 
-import com.google.protobuf.ByteString;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.Command;
@@ -14,9 +13,11 @@ import io.viewstamp.server.control.CatalogStore.Entry;
 import io.viewstamp.server.control.ControlProto.Call;
 import io.viewstamp.server.control.ControlProto.ExportKeys;
 import io.viewstamp.server.control.ControlProto.NamespaceRecord.PendingGroup;
+import io.viewstamp.server.control.ControlProto.ReplicaState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -32,16 +33,21 @@ final class ForcedRecovery {
     /** Longer than a view change, so that a group is not replaced in the middle of a failover. */
     private static final long SERVING_CHECK_MILLIS = 3_000;
 
-    private static final long PAGE_TIMEOUT_MILLIS = 10_000;
+    private static final long PAGE_TIMEOUT_MILLIS = 20_000;
 
     /** Keeps new revisions above the lost ones even if the wall clock is behind the old group's revisions. */
     private static final long LOST_REVISION_MARGIN = 1_000_000;
+
+    private static final Comparator<Survivor> LOG_ORDER = Comparator.comparingLong(Survivor::epoch)
+            .thenComparingLong(Survivor::lastNormalView)
+            .thenComparingLong(Survivor::opNumber);
 
     private final ControlContext context;
     private final NamespaceLifecycle lifecycle;
     private final GroupStarter starter;
 
-    private record Survivor(String node, NamespaceInfo info) {}
+    /** @param info describes the committed part of the log only */
+    private record Survivor(String node, long epoch, long lastNormalView, long opNumber, NamespaceInfo info) {}
 
     ForcedRecovery(ControlContext context, NamespaceLifecycle lifecycle, GroupStarter starter) {
         this.context = context;
@@ -120,17 +126,29 @@ final class ForcedRecovery {
         return starter.chooseMembers(oldGroup.namespace(), aliveCount < oldSize ? Math.min(oldSize, 3) : oldSize);
     }
 
-    /** Returns the replica with the latest state, or nothing if it is certain that no member has any. */
+    /**
+     * Returns the replica whose log would win a view change, or nothing if it is certain that no member has a log. A
+     * replica that has entered a later epoch without its state ranks high, so logs that lack a committed entry are
+     * excluded first.
+     */
     private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
         return ClusterSurvey.collect(context, List.of(group.groupId())).thenApply(survey -> {
+            Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
+            long minOpNumber = replicas.values().stream()
+                    .map(ReplicaState::getCommitNumber)
+                    .reduce(1L, Math::max);
             List<Survivor> survivors = new ArrayList<>();
-            survey.getReplicas(group.groupId()).forEach((node, replica) -> {
+            replicas.forEach((node, replica) -> {
                 if (replica.getServing()) {
                     throw createServingFailure(group, node);
                 }
-                NamespaceInfo info = replica.getInfo();
-                if (info.getLifecycle() != Lifecycle.CREATED || info.getKeyCount() > 0) {
-                    survivors.add(new Survivor(node, info));
+                if (replica.getOpNumber() >= minOpNumber) {
+                    survivors.add(new Survivor(
+                            node,
+                            replica.getEpoch(),
+                            replica.getLastNormalView(),
+                            replica.getOpNumber(),
+                            replica.getInfo()));
                 }
             });
             List<String> silentMembers = group.members().stream()
@@ -143,20 +161,18 @@ final class ForcedRecovery {
                         "no reachable node has data of namespace " + group.namespace() + ", but " + silentMembers
                                 + " may; restart one of them, or remove them all to continue with an empty namespace");
             }
-            return survivors.stream()
-                    .max(Comparator.comparingLong(
-                                    (Survivor survivor) -> survivor.info().getRevision())
-                            .thenComparingInt(survivor -> survivor.info().getLifecycleValue())
-                            .thenComparingLong(survivor -> survivor.info().getKeyCount()));
+            return survivors.stream().max(LOG_ORDER);
         });
     }
 
-    /** Copies the keys, then checks that they are one consistent state and still the latest one. */
+    /** Copies the keys, then checks that the old group has not advanced meanwhile. */
     private CompletableFuture<Empty> copySurvivor(
             GroupDescriptor oldGroup, Optional<Survivor> survivor, Entry started) {
         PendingGroup pending = started.record().getPending();
         GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
-        return survivor.map(source -> copyKeys(source.node(), oldGroup.groupId(), ByteString.EMPTY, target))
+        ExportKeys.Builder export =
+                ExportKeys.newBuilder().setGroupId(oldGroup.groupId()).setTargetGroupId(pending.getGroupId());
+        return survivor.map(source -> copyKeys(source.node(), export, target))
                 .orElseGet(Futures::completeEmpty)
                 .thenCompose(_ -> findSurvivor(oldGroup))
                 .thenApply(latest -> {
@@ -169,18 +185,18 @@ final class ForcedRecovery {
                 });
     }
 
-    private CompletableFuture<Empty> copyKeys(String source, long groupId, ByteString fromKey, GroupClient target) {
-        Call.Builder export = Call.newBuilder()
-                .setExportKeys(ExportKeys.newBuilder().setGroupId(groupId).setFromKey(fromKey));
-        return context.rpc().call(source, export, PAGE_TIMEOUT_MILLIS).thenCompose(reply -> {
-            List<KeyValue> page = reply.getKeys().getKeyValuesList();
-            if (page.isEmpty()) {
-                return Futures.completeEmpty();
-            }
-            return target.write(
-                            Command.newBuilder().setImportKeys(reply.getKeys()),
-                            context.scheduler().computeDeadline(PAGE_TIMEOUT_MILLIS))
-                    .thenCompose(_ -> copyKeys(source, groupId, CatalogStore.getNextKey(page), target));
-        });
+    private CompletableFuture<Empty> copyKeys(String source, ExportKeys.Builder export, GroupClient target) {
+        return context.rpc()
+                .call(source, Call.newBuilder().setExportKeys(export), PAGE_TIMEOUT_MILLIS)
+                .thenCompose(reply -> {
+                    List<KeyValue> page = reply.getKeys().getKeyValuesList();
+                    if (page.isEmpty()) {
+                        return Futures.completeEmpty();
+                    }
+                    long deadlineNanos = context.scheduler().computeDeadline(PAGE_TIMEOUT_MILLIS);
+                    return target.write(Command.newBuilder().setImportKeys(reply.getKeys()), deadlineNanos)
+                            .thenCompose(
+                                    _ -> copyKeys(source, export.setFromKey(CatalogStore.getNextKey(page)), target));
+                });
     }
 }

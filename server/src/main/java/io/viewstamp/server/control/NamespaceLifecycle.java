@@ -63,6 +63,11 @@ final class NamespaceLifecycle {
     /** Makes one attempt at a creation. For a restore, the result has a pending group that accepts imports. */
     CompletableFuture<Entry> create(Entry entry, CreateNamespaceRequest request, long requestToken) {
         NamespaceRecord record = entry.record();
+        if (record.getSealedRequestToken() == requestToken) {
+            throw new ControlException(
+                    FailureCode.NAMESPACE_NOT_FOUND,
+                    "namespace " + entry.namespace() + " was created by this request, and has been deleted since");
+        }
         if (record.hasActive()) {
             if (record.getActive().getRequestToken() == requestToken) {
                 return finishActivation(entry);
@@ -264,6 +269,7 @@ final class NamespaceLifecycle {
                     long ttlMillis = info.getLongestGrantTtlMillis();
                     NamespaceRecord.Builder update = entry.record().toBuilder()
                             .clearActive()
+                            .setSealedRequestToken(entry.record().getActive().getRequestToken())
                             .setSealedRevision(
                                     Math.max(info.getRevision(), entry.record().getSealedRevision()));
                     LOG.info(

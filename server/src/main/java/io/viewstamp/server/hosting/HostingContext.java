@@ -5,6 +5,7 @@ import io.viewstamp.server.NodeObserver;
 import io.viewstamp.server.NodeOptions;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.storage.Storage;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -19,6 +20,7 @@ record HostingContext(
         NodeObserver observer,
         Transport transport,
         Storage storage,
+        Executor blockingExecutor,
         RouteTable routes,
         Consumer<Consumer<ControlPlane>> controlPlane,
         Consumer<String> exitHandler) {}

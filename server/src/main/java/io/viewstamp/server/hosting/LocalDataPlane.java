@@ -1,7 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import com.google.protobuf.ByteString;
-import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -12,13 +10,13 @@ import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
+import io.viewstamp.statemachine.GroupService;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -242,15 +240,15 @@ final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void exportKeys(
-            long groupId, ByteString fromKey, int maxBytes, Consumer<@Nullable List<KeyValue>> callback) {
+    public void copyState(long groupId, Consumer<@Nullable GroupService> callback) {
+        Consumer<@Nullable GroupService> respond = copy -> controlLoop.execute(() -> callback.accept(copy));
         postToOwner(groupId, owner -> {
-            AtomicReference<@Nullable List<KeyValue>> keys = new AtomicReference<>();
             HostedGroup group = owner.findGroup(groupId);
-            if (group != null) {
-                group.callService(service -> keys.set(service.exportKeys(fromKey, maxBytes)));
+            if (group == null || !group.isRunning()) {
+                respond.accept(null);
+            } else {
+                StateCopy.start(group, owner.getContext().blockingExecutor(), respond);
             }
-            owner.getLoop().post(controlLoop, () -> callback.accept(keys.get()));
         });
     }
 

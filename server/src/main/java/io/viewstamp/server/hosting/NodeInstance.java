@@ -83,6 +83,7 @@ public final class NodeInstance {
                 observer,
                 transport,
                 storage,
+                runtime.getBlockingExecutor(),
                 new RouteTable(transport),
                 this::callControlPlane,
                 supervisor::onExitRequired);

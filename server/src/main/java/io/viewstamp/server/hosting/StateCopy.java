@@ -1,0 +1,40 @@
+package io.viewstamp.server.hosting;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.Snapshot;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies a replica's uncommitted commands to a copy of its state, so that the replica itself can still recover. */
+final class StateCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(StateCopy.class);
+
+    private StateCopy() {}
+
+    /** Called on the group's loop. {@code callback} runs on {@code executor}, with null after a failure. */
+    static void start(HostedGroup group, Executor executor, Consumer<@Nullable GroupService> callback) {
+        group.callReplica(replica -> group.callService(service -> {
+            Snapshot snapshot = service.takeSnapshot();
+            Map<Long, byte[]> commands = replica.getUncommittedCommands();
+            executor.execute(() -> callback.accept(build(group, snapshot, commands)));
+        }));
+    }
+
+    private static @Nullable GroupService build(HostedGroup group, Snapshot snapshot, Map<Long, byte[]> commands) {
+        try (ByteString.Output content = ByteString.newOutput()) {
+            snapshot.writeTo(content);
+            GroupService copy = group.loadService(content.toByteString().newInput());
+            commands.forEach(copy::apply);
+            return copy;
+        } catch (IOException | RuntimeException e) {
+            LOG.error("Cannot copy the state of group {}", group.getGroupId(), e);
+            return null;
+        }
+    }
+}
