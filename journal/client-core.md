@@ -39,3 +39,15 @@ One thread per core was the first guess and was wrong, probably because each com
 direct executor stays off by default, since one blocked callback would stop all renewals of its loop. An operation
 allocates about 1.9 KB. 2,000 idle clients with 4 namespaces and one connection each took 9.5 KB of heap per client,
 the stub's side of the connection included, and 1.5 ms of CPU in 2 s.
+
+### Longest write stall in a failover
+
+Three real node processes, one group, one client that writes serially; five faults of each kind in one run per row, at a
+load average of about 20. Every kill restarts a node, so the JVMs were barely warm.
+
+| Longest delay between probe rounds | `kill -9` | Pause |
+|---|---|---|
+| 60 ms (chosen) | 52, 59, 61, 64, 89 ms | 350, 389, 394, 403, 418 ms |
+| 3 ms | 66, 75, 86, 94, 109 ms | 351, 357, 374, 392, 405 ms |
+
+Twenty times as many probes gain nothing after a kill, and too little after a pause to tell from noise.
