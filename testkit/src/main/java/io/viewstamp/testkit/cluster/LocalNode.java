@@ -169,7 +169,7 @@ public final class LocalNode {
 
     public void deleteRuntimeDirectory() {
         checkStopped();
-        NodeDisk.deleteTree(settings.runtimeDirectory());
+        FileTrees.deleteTree(settings.runtimeDirectory());
     }
 
     /** Describes each exit that neither {@link #kill()} nor {@link #terminate()} caused. */

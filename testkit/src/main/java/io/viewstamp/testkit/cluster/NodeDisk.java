@@ -5,9 +5,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Faults of one node's data directory. The node must be stopped, except where a method says otherwise. */
 public final class NodeDisk {
@@ -26,12 +24,14 @@ public final class NodeDisk {
 
     /** Returns the absolute paths of all regular files, sorted. */
     public List<Path> listFiles() {
-        return listTree(directory).stream().filter(Files::isRegularFile).toList();
+        return FileTrees.listTree(directory).stream()
+                .filter(Files::isRegularFile)
+                .toList();
     }
 
     public void wipe() {
         node.checkStopped();
-        deleteTree(directory);
+        FileTrees.deleteTree(directory);
     }
 
     /** Returns a copy for {@link #restoreCopy}. The node may also be paused. */
@@ -40,14 +40,14 @@ public final class NodeDisk {
             node.checkStopped();
         }
         Path copy = directory.resolveSibling(directory.getFileName() + "-copy-" + ++copyCount);
-        copyTree(directory, copy);
+        FileTrees.copyTree(directory, copy);
         return copy;
     }
 
     /** Replaces the data directory. The runtime directory stays, unless the caller deletes it too. */
     public void restoreCopy(Path copy) {
         wipe();
-        copyTree(copy, directory);
+        FileTrees.copyTree(copy, directory);
     }
 
     /** Inverts byteCount bytes of one of {@link #listFiles()}. The node may be running. */
@@ -67,38 +67,6 @@ public final class NodeDisk {
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot corrupt " + byteCount + " bytes at offset " + offset + " of " + file, e);
-        }
-    }
-
-    static void deleteTree(Path root) {
-        try {
-            for (Path path : listTree(root).reversed()) {
-                Files.delete(path);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot delete " + root, e);
-        }
-    }
-
-    private static void copyTree(Path source, Path target) {
-        try {
-            for (Path path : listTree(source)) {
-                Files.copy(path, target.resolve(source.relativize(path)));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot copy " + source + " to " + target, e);
-        }
-    }
-
-    /** Each directory precedes its contents. */
-    private static List<Path> listTree(Path root) {
-        if (!Files.exists(root)) {
-            return List.of();
-        }
-        try (Stream<Path> paths = Files.walk(root)) {
-            return paths.sorted(Comparator.naturalOrder()).toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot list " + root, e);
         }
     }
 }

@@ -1,0 +1,154 @@
+package io.viewstamp.testkit.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.cli.process.Signal;
+import io.viewstamp.client.Session;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.proxy.FaultProxy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ElectTest {
+    /** Prints its own pid, a child's, and that of a child in another session. All ignore SIGTERM. */
+    private static final String PROCESS_TREE =
+            "trap '' TERM; sleep 600 & child=$!; setsid sleep 600 & echo $$ $child $!; wait";
+
+    private static LocalCluster cluster;
+    private final CommandRunner cli = new CommandRunner(cluster.getEndpoints());
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.start(new ClusterOptions(3).setProxied(true).addJvmOptions("-XX:TieredStopAtLevel=1"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void stopProcesses() {
+        cli.close();
+        cluster.getProxy().heal();
+    }
+
+    @Test
+    void runsCommandWithCurrentTokenThenResigns() throws Exception {
+        Process elect = cli.startProcess(
+                "elect",
+                "basic",
+                "--value",
+                "me",
+                "--",
+                "sh",
+                "-c",
+                "echo $VIEWSTAMP_FENCING_TOKEN; read code; exit $code");
+        String token = CommandRunner.readLine(elect);
+
+        assertThat(cli.run("leader basic").getText()).isEqualTo(token + "\tme");
+        assertThat(cli.run("put a b --fence basic:" + token).exitCode()).isZero();
+
+        elect.outputWriter().append("42\n").flush();
+        assertThat(elect.waitFor()).isEqualTo(42);
+        assertThat(CommandRunner.readLine(elect)).isNull();
+        cli.run("leader basic").assertFailure(1, "no leader");
+        cli.run("put a b --fence basic:" + token).assertFailure(1, "fenced");
+    }
+
+    @Test
+    void forwardsSignalAndEndsOrphansBeforeResigning() throws Exception {
+        Process elect = cli.startProcess(
+                "elect",
+                "signal",
+                "--",
+                "sh",
+                "-c",
+                "trap 'exit 7' TERM; (setsid sleep 600 & echo $!); sleep 600 & wait");
+        List<Long> orphan = readPids(elect);
+
+        Signal.TERM.sendToProcess(elect.pid());
+
+        assertThat(elect.waitFor()).isEqualTo(7);
+        assertThat(orphan).noneMatch(ElectTest::isRunning);
+    }
+
+    @Test
+    void missingCommandExitsWith127() throws Exception {
+        assertThat(cli.startProcess("elect", "missing", "--", "/nonexistent/command")
+                        .waitFor())
+                .isEqualTo(127);
+    }
+
+    @Test
+    void partitionedLeaderEndsItsTreeBeforeTheSuccessorLeads() throws Exception {
+        Process elect = startTree("partitioned");
+        List<Long> pids = readPids(elect);
+
+        cluster.getProxy().isolate(FaultProxy.CLIENTS);
+
+        assertEndedBeforeSuccessor("partitioned", pids);
+        assertThat(elect.waitFor()).isEqualTo(3);
+    }
+
+    @Test
+    void treeOfPausedLeaderEndsBeforeTheSuccessorLeads() throws Exception {
+        Process elect = startTree("paused");
+        List<Long> pids = readPids(elect);
+
+        Signal.STOP.sendToProcess(elect.pid());
+
+        assertEndedBeforeSuccessor("paused", pids);
+        Signal.CONT.sendToProcess(elect.pid());
+        assertThat(elect.waitFor()).isEqualTo(3);
+    }
+
+    @Test
+    void treeOfKilledLeaderEndsBeforeTheSuccessorLeads() throws Exception {
+        Process elect = startTree("killed");
+        List<Long> pids = readPids(elect);
+
+        Signal.KILL.sendToProcess(elect.pid());
+
+        assertEndedBeforeSuccessor("killed", pids);
+    }
+
+    private Process startTree(String election) {
+        return cli.startProcess("elect", election, "--ttl", "3s", "--", "sh", "-c", PROCESS_TREE);
+    }
+
+    private static List<Long> readPids(Process elect) throws IOException {
+        List<Long> pids = Stream.of(CommandRunner.readLine(elect).split(" ", -1))
+                .map(Long::valueOf)
+                .toList();
+        assertThat(pids).allMatch(ElectTest::isRunning);
+        return pids;
+    }
+
+    private static void assertEndedBeforeSuccessor(String election, List<Long> pids) {
+        try (Session session = cluster.getClient().getNamespace("default").openSession(Duration.ofSeconds(30))) {
+            session.campaign(election, "successor");
+            assertThat(pids).noneMatch(ElectTest::isRunning);
+        }
+    }
+
+    /** Unlike ProcessHandle.isAlive(), counts a zombie as ended. */
+    private static boolean isRunning(long pid) {
+        try {
+            return !Files.readString(Path.of("/proc/" + pid + "/status")).contains("State:\tZ");
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}
