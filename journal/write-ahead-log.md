@@ -38,3 +38,10 @@ The rejected options were reasoned about, not measured.
   recovers anyway, but it does not know that it has lost state.
 - A process killed between the new manifest and the new watermark restarts as unverified.
 - A damaged manifest makes the whole directory count as empty. The files are kept in `damaged/`.
+
+## Evidence
+
+`StorageCrashTest` crashes, fails or damages a seeded workload at every file operation and sector. It passed at its
+first run, so four defects were inserted one at a time to show that it can fail. It caught each: no directory sync for
+a checkpoint, recycling a segment before the manifest is written, ignoring a missing tail segment, and forgetting the
+recorded verdict.

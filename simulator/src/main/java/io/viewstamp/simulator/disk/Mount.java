@@ -137,7 +137,7 @@ public final class Mount implements DataDirectory, WatermarkStore {
         public void write(long position, byte[] source, int offset, int length) throws IOException {
             getDisk().checkFaults();
             if (disk.isFull() && position + length > inode.getSizeBytes()) {
-                throw new IOException("No space left on device");
+                throw new InjectedIoException("No space left on device");
             }
             inode.write((int) position, source, offset, length);
         }

@@ -152,7 +152,7 @@ public final class SimulatedDisk {
         checkCrash();
         if (failingOperation >= 0 && operationCount > failingOperation) {
             failingOperation = -1;
-            throw new IOException("Input/output error");
+            throw new InjectedIoException("Input/output error");
         }
     }
 

@@ -1,0 +1,118 @@
+package io.viewstamp.simulator;
+
+import io.viewstamp.simulator.cluster.Cluster;
+import io.viewstamp.simulator.cluster.FaultInjector;
+import io.viewstamp.simulator.runtime.Randomness;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.simulator.runtime.TraceLoggerProvider;
+import io.viewstamp.simulator.workload.Workload;
+import io.viewstamp.testkit.checker.CheckResult;
+import io.viewstamp.testkit.checker.HistoryChecker;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run, determined by its seed. It sets up a cluster and injects faults under load. Then it requires progress, first
+ * without faults and then with one node disabled, and finally checks the clients' history.
+ */
+public final class Simulation {
+    private static final long PROGRESS_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
+
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final Cluster cluster;
+    private final Workload workload;
+    private final FaultInjector faults;
+
+    /**
+     * The outcome of one seed.
+     *
+     * @param traceHash covers the time of every event and the bytes of every frame
+     * @param failure null if the run passed
+     */
+    public record Result(
+            long seed,
+            long traceHash,
+            long simulatedNanos,
+            Map<String, Long> counters,
+            @Nullable Throwable failure) {
+        public String getReproductionCommand() {
+            return "bin/viewstamp-test simulate --seed " + seed + " --trace";
+        }
+    }
+
+    private Simulation(long seed, Scheduler scheduler) {
+        this.scheduler = scheduler;
+        random = new SplittableRandom(seed).split();
+        cluster = new Cluster(scheduler, random.split());
+        workload = new Workload(cluster, random.split());
+        faults = new FaultInjector(cluster, workload.listClientHosts(), workload.isResizeEnabled(), random.split());
+    }
+
+    /** Runs one seed on the calling thread, and prints its trace to {@code traceOutput} unless that is null. */
+    public static Result runSeed(long seed, @Nullable PrintStream traceOutput) {
+        Scheduler scheduler = new Scheduler(traceOutput);
+        Throwable failure = null;
+        try {
+            ScopedValue.where(TraceLoggerProvider.CURRENT_SCHEDULER, scheduler)
+                    .run(() -> new Simulation(seed, scheduler).runPhases());
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            failure = e instanceof AssertionError && e.getCause() != null ? e.getCause() : e;
+        }
+        return new Result(seed, scheduler.getTraceHash(), scheduler.getNowNanos(), scheduler.getCounters(), failure);
+    }
+
+    private void runPhases() {
+        cluster.start();
+        workload.initCluster();
+        if (Randomness.drawPercent(random, 15)) {
+            faults.start(false);
+            scheduler.runFor(Randomness.drawMillisAsNanos(random, 100, 3000));
+            scheduler.runFor(faults.stop());
+        }
+        awaitProgress("setup", workload::listMissingInit);
+        workload.createNamespaces();
+        awaitProgress("setup", workload::listMissingNamespaces);
+
+        workload.start();
+        faults.start(true);
+        scheduler.runFor(random.nextLong(3, Randomness.drawPercent(random, 10) ? 40 : 15) * Scheduler.SECOND);
+        workload.stopFaults();
+        scheduler.runFor(faults.stop());
+
+        workload.resetProgress();
+        awaitProgress(
+                "recovery",
+                () -> Stream.concat(workload.listMissingProgress().stream(), workload.listMissingReplicas().stream())
+                        .toList());
+        // No fault is pending and every member has recovered, so each group has a majority without any one node.
+        faults.disableOneNode(3 * PROGRESS_TIMEOUT_NANOS);
+        workload.resetProgress();
+        awaitProgress("one node disabled", workload::listMissingProgress);
+        workload.startFinalReads();
+        awaitProgress("final reads", workload::listMissingReads);
+        checkHistory();
+    }
+
+    private void awaitProgress(String phase, Supplier<List<String>> listMissing) {
+        scheduler.printTrace("PHASE " + phase);
+        if (!scheduler.runUntil(() -> listMissing.get().isEmpty(), PROGRESS_TIMEOUT_NANOS)) {
+            // A safety violation is the more useful report.
+            checkHistory();
+            throw new AssertionError("no progress in phase '" + phase + "'; missing: " + listMissing.get()
+                    + cluster.getMonitor().describeReplicas());
+        }
+    }
+
+    private void checkHistory() {
+        CheckResult result = HistoryChecker.checkHistory(workload.createHistory());
+        if (!result.isValid()) {
+            throw new AssertionError("invalid history: " + result);
+        }
+    }
+}

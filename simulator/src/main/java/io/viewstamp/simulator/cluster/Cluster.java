@@ -1,0 +1,90 @@
+package io.viewstamp.simulator.cluster;
+
+import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
+import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
+
+import io.viewstamp.server.NodeIdentity;
+import io.viewstamp.server.NodeOptions;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.simulator.runtime.SimulatedNetwork;
+import io.viewstamp.statemachine.NamespaceOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A seeded topology of 3 to 7 nodes, with limits so small that short runs reach them. */
+public final class Cluster {
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final ReplicaMonitor monitor;
+    private final List<String> nodeNames;
+    private final List<Machine> machines;
+
+    public Cluster(Scheduler scheduler, SplittableRandom random) {
+        this.scheduler = scheduler;
+        network = new SimulatedNetwork(scheduler, random.split());
+        monitor = new ReplicaMonitor(scheduler);
+        nodeNames = IntStream.rangeClosed(1, random.nextInt(3, 8))
+                .mapToObj(number -> "n" + number)
+                .toList();
+        NodeOptions options = createOptions(random);
+        Duration replacementTimeout = Duration.ofMillis(drawLogUniform(random, 1000, 30_000));
+        int zoneCount = drawPercent(random, 50) ? 1 : 3;
+        machines = IntStream.range(0, nodeNames.size())
+                .mapToObj(index -> new NodeIdentity(
+                        nodeNames.get(index),
+                        SimulatedNetwork.getAddress(nodeNames.get(index)),
+                        "zone" + index % zoneCount,
+                        listAddresses(),
+                        replacementTimeout))
+                .map(identity -> new Machine(this, identity, options, random.split()))
+                .toList();
+        scheduler.printTrace("nodes=" + nodeNames + " replacementTimeout=" + replacementTimeout + " " + options);
+    }
+
+    private static NodeOptions createOptions(SplittableRandom random) {
+        NamespaceOptions namespace = new NamespaceOptions(
+                drawLogUniform(random, 2 << 10, 1 << 20),
+                drawLogUniform(random, 1000, 100_000),
+                drawPercent(random, 20) ? 3 : 1000,
+                drawLogUniform(random, 1 << 10, 1 << 20),
+                NamespaceOptions.DEFAULT.maxResponseBytes());
+        return new NodeOptions(
+                namespace,
+                drawLogUniform(random, 256, 32 << 10),
+                1,
+                drawLogUniform(random, 64 << 10, 64 << 20),
+                (int) drawLogUniform(random, 64 << 10, 1 << 20),
+                drawPercent(random, 20) ? 32 : 1024,
+                NodeOptions.DEFAULT.maxParkMillis());
+    }
+
+    public void start() {
+        machines.forEach(Machine::start);
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public ReplicaMonitor getMonitor() {
+        return monitor;
+    }
+
+    public List<String> getNodeNames() {
+        return nodeNames;
+    }
+
+    public List<String> listAddresses() {
+        return nodeNames.stream().map(SimulatedNetwork::getAddress).toList();
+    }
+
+    List<Machine> getMachines() {
+        return machines;
+    }
+}

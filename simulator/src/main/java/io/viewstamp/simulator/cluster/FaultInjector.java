@@ -1,0 +1,257 @@
+package io.viewstamp.simulator.cluster;
+
+import static io.viewstamp.simulator.runtime.Randomness.drawElement;
+import static io.viewstamp.simulator.runtime.Randomness.drawElements;
+import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
+import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
+import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
+
+import io.viewstamp.simulator.disk.SimulatedDisk;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.simulator.runtime.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/**
+ * Injects faults at random times, and right after protocol transitions, where the rare interleavings are. Each run
+ * enables a random subset of the faults, so that frequent ones do not mask the others. Every fault ends by itself.
+ */
+public final class FaultInjector {
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final SplittableRandom random;
+    private final List<String> hosts = new ArrayList<>();
+    private final List<Fault> enabledFaults;
+    private final boolean groupsMayShrink;
+    private final long meanIntervalNanos;
+    private final long maxDurationMillis;
+    private final int transitionFaultPermille;
+    private final int commitFaultPermille;
+    private final int followUpPercent;
+    private final Map<String, SimulatedDisk.Backup> backupsByNode = new HashMap<>();
+    private boolean active;
+    private boolean stateLossAllowed;
+    private int phaseCount;
+    private long lastFaultEndNanos;
+
+    /** The kinds of faults; each has a coverage counter. */
+    public enum Fault {
+        KILL,
+        GRACEFUL_RESTART,
+        REBOOT,
+        CRASH_DURING_IO,
+        KILL_ALL,
+        REBOOT_ALL,
+        PAUSE,
+        THREAD_STALL,
+        DISK_STALL,
+        DISK_FULL,
+        DISK_ERROR,
+        DISK_WIPE,
+        DISK_ROLLBACK,
+        DISK_CORRUPTION,
+        ISOLATION,
+        PARTITION,
+        ONE_WAY_PARTITION,
+        PARTIAL_PARTITION,
+        LATENCY,
+        CONNECTION_RESET,
+        CONNECTION_STALL
+    }
+
+    /** {@code clientHosts} take part in network faults. */
+    public FaultInjector(Cluster cluster, List<String> clientHosts, boolean groupsMayShrink, SplittableRandom random) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.network = cluster.getNetwork();
+        this.groupsMayShrink = groupsMayShrink;
+        this.random = random;
+        hosts.addAll(cluster.getNodeNames());
+        hosts.addAll(clientHosts);
+        enabledFaults = drawElements(random, List.of(Fault.values()), random.nextInt(2, Fault.values().length + 1));
+        meanIntervalNanos = drawMillisAsNanos(random, 150, 1500);
+        maxDurationMillis = drawPercent(random, 10) ? 20_000 : random.nextLong(300, 6000);
+        transitionFaultPermille = drawElement(random, List.of(0, 5, 20, 50));
+        commitFaultPermille = drawElement(random, List.of(0, 5, 20));
+        followUpPercent = drawElement(random, List.of(0, 30, 60));
+    }
+
+    /** Starts a phase of faults. Wiped, old and corrupt disks are included only with {@code allowStateLoss}. */
+    public void start(boolean allowStateLoss) {
+        active = true;
+        stateLossAllowed = allowStateLoss;
+        scheduler.printTrace("faults=" + enabledFaults);
+        cluster.getMachines().forEach(this::takeBackup);
+        cluster.getMonitor()
+                .setListeners(
+                        node -> triggerFault(node, transitionFaultPermille),
+                        node -> triggerFault(node, commitFaultPermille));
+        scheduleNextFault(++phaseCount);
+    }
+
+    /** Stops injecting, and returns how long the current faults still last. */
+    public long stop() {
+        active = false;
+        cluster.getMachines().forEach(machine -> machine.getDisk().cancelScheduledFaults());
+        return Math.max(0, lastFaultEndNanos - scheduler.getNowNanos());
+    }
+
+    /** Kills, pauses or isolates one node for {@code durationNanos}. Every group must tolerate that. */
+    public void disableOneNode(long durationNanos) {
+        Machine machine = drawElement(random, cluster.getMachines());
+        Fault fault =
+                drawElement(random, List.of(Fault.KILL, Fault.REBOOT, Fault.PAUSE, Fault.ISOLATION, Fault.DISK_STALL));
+        injectFault(fault, machine, durationNanos);
+    }
+
+    private void scheduleNextFault(int phase) {
+        scheduler.schedule(random.nextLong(2 * meanIntervalNanos), () -> {
+            if (active && phase == phaseCount) {
+                injectRandomFault(drawElement(random, cluster.getMachines()));
+                if (drawPercent(random, 30)) {
+                    takeBackup(drawElement(random, cluster.getMachines()));
+                }
+                scheduleNextFault(phase);
+            }
+        });
+    }
+
+    private void triggerFault(String node, int permille) {
+        if (active && random.nextInt(1000) < permille) {
+            Machine machine = cluster.getMachines().get(cluster.getNodeNames().indexOf(node));
+            scheduler.schedule(
+                    drawLogUniform(random, 10, 50_000) * Scheduler.MICROSECOND, () -> injectRandomFault(machine));
+        }
+    }
+
+    private void takeBackup(Machine machine) {
+        backupsByNode.put(machine.getName(), machine.getDisk().createBackup());
+    }
+
+    private void injectRandomFault(Machine machine) {
+        if (!active) {
+            return;
+        }
+        injectFault(drawElement(random, enabledFaults), machine, drawMillisAsNanos(random, 20, maxDurationMillis));
+        // Overlapping faults, such as delayed messages of a node that then loses its disk.
+        if (drawPercent(random, followUpPercent)) {
+            Machine next = random.nextBoolean() ? machine : drawElement(random, cluster.getMachines());
+            scheduler.schedule(drawMillisAsNanos(random, 1, 500), () -> injectRandomFault(next));
+        }
+    }
+
+    private void injectFault(Fault fault, Machine machine, long durationNanos) {
+        boolean losesState = fault == Fault.DISK_WIPE || fault == Fault.DISK_ROLLBACK || fault == Fault.DISK_CORRUPTION;
+        if (!machine.isRunning()
+                || (losesState && !stateLossAllowed)
+                || (losesState
+                        && !cluster.getMonitor().getLossBudget().tryAddLoss(machine.getName(), groupsMayShrink))) {
+            return;
+        }
+        scheduler.incrementCounter("fault." + fault);
+        scheduler.printTrace(
+                "FAULT " + fault + " " + machine.getName() + " for " + durationNanos / Scheduler.MILLISECOND + " ms");
+        extendFaultEnd(durationNanos);
+        SimulatedDisk disk = machine.getDisk();
+        if (losesState) {
+            machine.stop(random.nextBoolean(), durationNanos);
+        }
+        switch (fault) {
+            case KILL -> machine.stop(false, durationNanos);
+            case GRACEFUL_RESTART -> machine.stopGracefully(durationNanos);
+            case REBOOT -> machine.stop(true, durationNanos);
+            case CRASH_DURING_IO ->
+                disk.scheduleCrash(random.nextInt(20), () -> {
+                    extendFaultEnd(durationNanos);
+                    machine.stop(random.nextBoolean(), durationNanos);
+                });
+            case KILL_ALL, REBOOT_ALL ->
+                cluster.getMachines().stream()
+                        .filter(Machine::isRunning)
+                        .forEach(each -> each.stop(fault == Fault.REBOOT_ALL, random.nextLong(durationNanos)));
+            case PAUSE -> machine.getProcess().pause(durationNanos);
+            case THREAD_STALL -> machine.getRuntime().stallRandomThread(durationNanos);
+            case DISK_STALL -> machine.getRuntime().stallDisk(durationNanos);
+            case DISK_FULL -> {
+                disk.setFull(true);
+                scheduler.schedule(durationNanos, () -> disk.setFull(false));
+            }
+            case DISK_ERROR -> disk.scheduleFailure(random.nextInt(20));
+            case DISK_WIPE -> disk.wipe();
+            case DISK_ROLLBACK -> disk.restoreBackup(Objects.requireNonNull(backupsByNode.get(machine.getName())));
+            case DISK_CORRUPTION -> corruptFile(disk);
+            case ISOLATION -> blockLinks(List.of(machine.getName()), true, durationNanos);
+            case PARTITION, ONE_WAY_PARTITION ->
+                blockLinks(
+                        drawElements(random, hosts, random.nextInt(1, hosts.size())),
+                        fault == Fault.PARTITION,
+                        durationNanos);
+            case PARTIAL_PARTITION -> blockSomeLinks(machine.getName(), durationNanos);
+            case LATENCY -> {
+                for (String host : hosts) {
+                    network.delayLink(machine.getName(), host, drawMillisAsNanos(random, 5, 500), durationNanos);
+                }
+            }
+            case CONNECTION_STALL ->
+                machine.getProcess()
+                        .stallConnections(
+                                drawElements(random, hosts, random.nextInt(1, hosts.size())),
+                                random.nextBoolean() ? 100 : 40,
+                                durationNanos);
+            case CONNECTION_RESET -> machine.getProcess().resetConnections(random.nextInt(10, 101));
+        }
+    }
+
+    private void extendFaultEnd(long durationNanos) {
+        lastFaultEndNanos = Math.max(lastFaultEndNanos, scheduler.getNowNanos() + durationNanos);
+    }
+
+    private void corruptFile(SimulatedDisk disk) {
+        List<String> names = disk.listFiles().stream()
+                .filter(name -> disk.getSizeBytes(name) > 0)
+                .toList();
+        if (names.isEmpty()) {
+            return;
+        }
+        String name = drawElement(random, names);
+        int position = random.nextInt(disk.getSizeBytes(name));
+        switch (random.nextInt(4)) {
+            case 0 -> disk.removeFile(name);
+            case 1 -> disk.truncateFile(name, position);
+            default -> disk.flipBit(name, position);
+        }
+    }
+
+    private void blockLinks(List<String> side, boolean bothWays, long durationNanos) {
+        scheduler.printTrace("block the links " + (bothWays ? "to and from " : "from ") + side);
+        for (String inside : side) {
+            for (String outside : hosts) {
+                if (!side.contains(outside)) {
+                    blockLink(inside, outside, bothWays, durationNanos);
+                }
+            }
+        }
+    }
+
+    private void blockSomeLinks(String node, long durationNanos) {
+        for (String host : drawElements(random, hosts, random.nextInt(1, 4))) {
+            if (!host.equals(node)) {
+                boolean bothWays = random.nextBoolean();
+                scheduler.printTrace("block " + node + (bothWays ? " <-> " : " -> ") + host);
+                blockLink(node, host, bothWays, durationNanos);
+            }
+        }
+    }
+
+    private void blockLink(String source, String target, boolean bothWays, long durationNanos) {
+        network.blockLink(source, target, durationNanos);
+        if (bothWays) {
+            network.blockLink(target, source, durationNanos);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.viewstamp.simulator.cluster;
+
+import io.viewstamp.server.Node;
+import io.viewstamp.server.NodeIdentity;
+import io.viewstamp.server.NodeOptions;
+import io.viewstamp.simulator.disk.SimulatedDisk;
+import io.viewstamp.simulator.runtime.Randomness;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
+import io.viewstamp.simulator.runtime.SimulatedProcess;
+import io.viewstamp.storage.StorageOptions;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A host with a disk, which runs at most one node process at a time. */
+final class Machine {
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final NodeIdentity identity;
+    private final NodeOptions options;
+    private final SplittableRandom random;
+    private final SimulatedDisk disk;
+    private @Nullable Instance instance;
+
+    private record Instance(SimulatedProcess process, SimulatedNodeRuntime runtime, Node node) {}
+
+    Machine(Cluster cluster, NodeIdentity identity, NodeOptions options, SplittableRandom random) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.identity = identity;
+        this.options = options;
+        this.random = random;
+        disk = new SimulatedDisk(random.split());
+    }
+
+    String getName() {
+        return identity.name();
+    }
+
+    SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    boolean isRunning() {
+        return instance != null;
+    }
+
+    SimulatedProcess getProcess() {
+        return Objects.requireNonNull(instance).process;
+    }
+
+    SimulatedNodeRuntime getRuntime() {
+        return Objects.requireNonNull(instance).runtime;
+    }
+
+    void start() {
+        scheduler.printTrace("start " + getName());
+        cluster.getNetwork().setPowered(getName(), true);
+        SimulatedProcess process = new SimulatedProcess(scheduler, getName(), random.split());
+        SimulatedNodeRuntime runtime = new SimulatedNodeRuntime(process, cluster.getNetwork(), random.nextInt(1, 3));
+        int blockSizeBytes = 2 * SimulatedDisk.SECTOR_SIZE_BYTES;
+        int segmentSizeBytes = blockSizeBytes * (int) Randomness.drawLogUniform(random, 16, 128);
+        Node node = new Node(
+                identity,
+                options,
+                new StorageOptions(getName(), false, blockSizeBytes, segmentSizeBytes, random.nextInt(2, 6)),
+                runtime.createStorageEnvironment(disk.mount()),
+                runtime,
+                cluster.getMonitor().createObserver(process));
+        instance = new Instance(process, runtime, node);
+        // A node that cannot open its disk at the first attempt exits, and its supervisor starts it again.
+        onCompletion(node.start(), process, failed -> {
+            if (failed) {
+                stop(false, Scheduler.SECOND);
+            }
+        });
+    }
+
+    /** Ends the process at once, and starts another after {@code downtimeNanos}. */
+    void stop(boolean powerLoss, long downtimeNanos) {
+        scheduler.printTrace((powerLoss ? "power off " : "kill ") + getName());
+        getProcess().terminate(!powerLoss);
+        instance = null;
+        disk.unmount();
+        if (powerLoss) {
+            disk.losePower();
+            cluster.getNetwork().setPowered(getName(), false);
+        }
+        cluster.getMonitor().onNodeStopped(getName());
+        scheduler.schedule(downtimeNanos, this::start);
+    }
+
+    /** Hands over the node's primaries first, as on SIGTERM. */
+    void stopGracefully(long downtimeNanos) {
+        onCompletion(
+                Objects.requireNonNull(instance).node.handOverAndStop(), getProcess(), _ -> stop(false, downtimeNanos));
+    }
+
+    /** Passes whether {@code future} failed to {@code action} in a later event, unless the process has ended. */
+    private void onCompletion(CompletableFuture<Void> future, SimulatedProcess process, Consumer<Boolean> action) {
+        var _ = future.whenComplete((_, error) -> scheduler.schedule(0, () -> {
+            if (process.isAlive()) {
+                if (error != null) {
+                    cluster.getMonitor().checkInjectedFailure(error);
+                }
+                action.accept(error != null);
+            }
+        }));
+    }
+}

@@ -1,0 +1,200 @@
+package io.viewstamp.simulator.cluster;
+
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.NodeObserver;
+import io.viewstamp.simulator.disk.InjectedIoException;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.simulator.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Observes every replica, and checks after each step that the members of a group agree. */
+public final class ReplicaMonitor {
+    /** Stands for an entry that the protocol itself appends, such as the first one of a view. */
+    private static final byte[] NO_COMMAND = new byte[0];
+
+    private final Scheduler scheduler;
+    private final Map<Long, Group> groups = new TreeMap<>();
+    private final LossBudget lossBudget = new LossBudget();
+    private Consumer<String> onTransition = _ -> {};
+    private Consumer<String> onCommit = _ -> {};
+
+    private static final class Group {
+        final Map<Long, byte[]> commandsByOpNumber = new HashMap<>();
+        final TreeMap<Long, Configuration> configurationsByEpoch = new TreeMap<>();
+        final Map<String, ReplicaReport> reportsByNode = new TreeMap<>();
+    }
+
+    ReplicaMonitor(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    LossBudget getLossBudget() {
+        return lossBudget;
+    }
+
+    /**
+     * Sets the listeners that receive a node's name.
+     *
+     * @param transitionListener called after each protocol event and status change
+     * @param commitListener called when the node is the first to execute a command
+     */
+    void setListeners(Consumer<String> transitionListener, Consumer<String> commitListener) {
+        onTransition = transitionListener;
+        onCommit = commitListener;
+    }
+
+    /** Describes the members of the group's latest epoch that are not normal in it; empty if there is none. */
+    public List<String> listUnrecoveredMembers(long groupId) {
+        Group group = getGroup(groupId);
+        Configuration latest = group.configurationsByEpoch.lastEntry().getValue();
+        List<String> descriptions = new ArrayList<>();
+        for (String member : latest.members()) {
+            ReplicaReport report = group.reportsByNode.get(member);
+            if (report == null
+                    || report.status() != ReplicaStatus.NORMAL
+                    || report.configuration().epoch() != latest.epoch()) {
+                descriptions.add("group " + groupId + " epoch " + latest.epoch() + " on " + member + ": "
+                        + (report == null ? "no replica" : describeReport(report)));
+            }
+        }
+        return descriptions;
+    }
+
+    /** Returns the last report of every replica, one per line. */
+    public String describeReplicas() {
+        StringBuilder text = new StringBuilder();
+        groups.forEach((groupId, group) -> group.reportsByNode.forEach((node, report) ->
+                text.append("\n  group %d on %s: %s".formatted(groupId, node, describeReport(report)))));
+        return text.toString();
+    }
+
+    private static String describeReport(ReplicaReport report) {
+        return "%s epoch=%d view=%d lastNormalView=%d members=%s opNumber=%d commitNumber=%d%s%s"
+                .formatted(
+                        report.status(),
+                        report.configuration().epoch(),
+                        report.view(),
+                        report.lastNormalView(),
+                        report.configuration().members(),
+                        report.opNumber(),
+                        report.commitNumber(),
+                        report.serving() ? " serving" : "",
+                        report.stateLost() ? " stateLost" : "");
+    }
+
+    void onNodeStopped(String node) {
+        groups.values().forEach(group -> group.reportsByNode.remove(node));
+    }
+
+    /** Fails the run unless the disk injected {@code failure}. */
+    void checkInjectedFailure(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof InjectedIoException) {
+                return;
+            }
+        }
+        scheduler.reportFailure(failure);
+    }
+
+    private Group getGroup(long groupId) {
+        return groups.computeIfAbsent(groupId, _ -> new Group());
+    }
+
+    private void checkCommand(String node, long groupId, long opNumber, byte[] command) {
+        byte[] expected = getGroup(groupId).commandsByOpNumber.putIfAbsent(opNumber, command);
+        if (expected == null) {
+            onCommit.accept(node);
+        } else if (!Arrays.equals(expected, command)) {
+            reportViolation(node + " executed a different command at opNumber=" + opNumber + " of group " + groupId);
+        }
+    }
+
+    private void checkReport(String node, long groupId, ReplicaReport report) {
+        Group group = getGroup(groupId);
+        group.reportsByNode.put(node, report);
+        Configuration configuration = report.configuration();
+        Configuration expected = group.configurationsByEpoch.putIfAbsent(configuration.epoch(), configuration);
+        if (expected != null && !expected.members().equals(configuration.members())) {
+            reportViolation("group " + groupId + " has two configurations: " + expected + " and " + configuration);
+        }
+        if (report.serving()
+                && !(report.status() == ReplicaStatus.NORMAL && report.primary().equals(node))) {
+            reportViolation(node + " serves group " + groupId + " but is no normal primary: " + report);
+        }
+        lossBudget.onReplicaChanged(node, groupId, report);
+    }
+
+    private void reportViolation(String message) {
+        scheduler.reportFailure(new AssertionError(message));
+    }
+
+    NodeObserver createObserver(SimulatedProcess process) {
+        String node = process.getHost();
+        Map<Long, Long> lastOpNumbersByGroup = new HashMap<>();
+        return new NodeObserver() {
+            @Override
+            public void onCommandExecuted(long groupId, long opNumber, byte[] command) {
+                long previous = lastOpNumbersByGroup.getOrDefault(groupId, opNumber);
+                for (long skipped = previous + 1; skipped < opNumber; skipped++) {
+                    checkCommand(node, groupId, skipped, NO_COMMAND);
+                }
+                lastOpNumbersByGroup.put(groupId, opNumber);
+                checkCommand(node, groupId, opNumber, command);
+            }
+
+            @Override
+            public void onProtocolEvent(long groupId, ProtocolEvent event) {
+                scheduler.incrementCounter("protocol." + event);
+                if (event == ProtocolEvent.CHECKPOINT_INSTALLED) {
+                    lastOpNumbersByGroup.remove(groupId);
+                } else if (event == ProtocolEvent.RECONFIGURATION_PROPOSED) {
+                    lossBudget.onReconfigurationProposed(groupId);
+                }
+                if (scheduler.isTracing()) {
+                    scheduler.printTrace("group " + groupId + " " + event);
+                }
+                onTransition.accept(node);
+            }
+
+            @Override
+            public void onReplicaChanged(long groupId, ReplicaReport report) {
+                if (scheduler.isTracing()) {
+                    scheduler.printTrace("group " + groupId + " " + describeReport(report));
+                }
+                checkReport(node, groupId, report);
+                onTransition.accept(node);
+            }
+
+            @Override
+            public void onReplicaFailed(long groupId, Throwable cause) {
+                onInternalError(cause);
+            }
+
+            @Override
+            public void onInternalError(Throwable cause) {
+                // A simulated crash unwinds through the node's own handlers.
+                if (process.isAlive()) {
+                    scheduler.reportFailure(cause);
+                }
+            }
+
+            @Override
+            public void onStorageFailed(Throwable cause) {
+                if (process.isAlive()) {
+                    scheduler.incrementCounter("node.storage_failed");
+                    checkInjectedFailure(cause);
+                    onNodeStopped(node);
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,125 @@
+package io.viewstamp.simulator.runtime;
+
+import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.Network;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+
+/**
+ * Hosts joined by directed links. As with TCP, a blocked link delays a connection's data instead of dropping it, and
+ * only a reset loses data. Frames are never duplicated, but a delayed connection can overlap its replacement.
+ */
+public final class SimulatedNetwork {
+    private static final long CONNECT_TIMEOUT_NANOS = Scheduler.SECOND;
+
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final long maxLatencyNanos;
+    private final int sendBufferBytes;
+    private final Map<String, Map<String, Link>> links = new HashMap<>();
+    private final Map<String, Port> portsByHost = new HashMap<>();
+    private final Set<String> poweredOffHosts = new HashSet<>();
+
+    private record Port(List<SimulatedLoop> loops, Function<EventLoop, ConnectionHandler> handlerFactory) {}
+
+    /** The path from one host to another. */
+    final class Link {
+        private long unblockNanos;
+        private long slowUntilNanos;
+        private long extraLatencyNanos;
+
+        long getBlockedNanos() {
+            return Math.max(0, unblockNanos - scheduler.getNowNanos());
+        }
+
+        long drawLatencyNanos() {
+            long extraNanos = scheduler.getNowNanos() < slowUntilNanos ? extraLatencyNanos : 0;
+            return random.nextLong(maxLatencyNanos / 10, maxLatencyNanos + extraNanos);
+        }
+
+        /** Returns when a blocked segment is sent again: after the link is restored, plus TCP's backoff. */
+        long drawRetransmissionNanos() {
+            return Math.min(getBlockedNanos(), 5 * Scheduler.SECOND) + Randomness.drawMillisAsNanos(random, 1, 2000);
+        }
+    }
+
+    public SimulatedNetwork(Scheduler scheduler, SplittableRandom random) {
+        this.scheduler = scheduler;
+        this.random = random;
+        maxLatencyNanos = Randomness.drawLogUniform(random, 100, 10_000) * Scheduler.MICROSECOND;
+        sendBufferBytes = (int) Randomness.drawLogUniform(random, 8 << 10, 1 << 20);
+    }
+
+    public static String getAddress(String host) {
+        return host + ":7000";
+    }
+
+    public void blockLink(String source, String target, long durationNanos) {
+        Link link = getLink(source, target);
+        link.unblockNanos = Math.max(link.unblockNanos, scheduler.getNowNanos() + durationNanos);
+    }
+
+    public void delayLink(String source, String target, long extraLatencyNanos, long durationNanos) {
+        Link link = getLink(source, target);
+        link.extraLatencyNanos = extraLatencyNanos;
+        link.slowUntilNanos = scheduler.getNowNanos() + durationNanos;
+    }
+
+    /** A host without power neither accepts nor refuses connections. */
+    public void setPowered(String host, boolean powered) {
+        if (powered) {
+            poweredOffHosts.remove(host);
+        } else {
+            poweredOffHosts.add(host);
+        }
+    }
+
+    boolean isPowered(String host) {
+        return !poweredOffHosts.contains(host);
+    }
+
+    int getSendBufferBytes() {
+        return sendBufferBytes;
+    }
+
+    Link getLink(String source, String target) {
+        return links.computeIfAbsent(source, _ -> new HashMap<>()).computeIfAbsent(target, _ -> new Link());
+    }
+
+    Network.Listener listen(List<SimulatedLoop> loops, Function<EventLoop, ConnectionHandler> handlerFactory) {
+        String host = loops.getFirst().getProcess().getHost();
+        Port port = new Port(loops, handlerFactory);
+        portsByHost.put(host, port);
+        return () -> portsByHost.remove(host, port);
+    }
+
+    void connect(SimulatedLoop loop, String address, ConnectionHandler handler) {
+        String source = loop.getProcess().getHost();
+        String target = address.substring(0, Math.max(0, address.indexOf(':')));
+        Link outbound = getLink(source, target);
+        Link inbound = getLink(target, source);
+        scheduler.schedule(outbound.drawLatencyNanos() + inbound.drawLatencyNanos(), () -> {
+            Port port = portsByHost.get(target);
+            if (!loop.getProcess().isAlive()) {
+                return;
+            }
+            if (outbound.getBlockedNanos() > 0 || inbound.getBlockedNanos() > 0 || !isPowered(target)) {
+                loop.schedule(CONNECT_TIMEOUT_NANOS, () -> handler.onClosed(CloseCause.UNREACHABLE, "timeout"));
+            } else if (port == null || !port.loops.getFirst().getProcess().isAlive()) {
+                loop.execute(() -> handler.onClosed(CloseCause.CLOSED_BY_REMOTE, "connection refused"));
+            } else {
+                Socket client = new Socket(this, loop, target);
+                Socket server = new Socket(this, Randomness.drawElement(random, port.loops), source);
+                client.open(server, _ -> handler);
+                server.open(client, port.handlerFactory);
+            }
+        });
+    }
+}

@@ -1,0 +1,107 @@
+package io.viewstamp.simulator.runtime;
+
+import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.Network;
+import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.simulator.disk.Mount;
+import io.viewstamp.storage.StorageEnvironment;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The environment of one node process. Its wall clock is wrong by up to a minute, differently in each process. */
+public final class SimulatedNodeRuntime implements NodeRuntime, Network {
+    private static final long WALL_CLOCK_ORIGIN_MICROS = 1_800_000_000_000_000L;
+
+    private final SimulatedProcess process;
+    private final SimulatedNetwork network;
+    private final SimulatedLoop controlLoop;
+    private final List<SimulatedLoop> replicaLoops;
+    private final SimulatedLoop walThread;
+    private final SimulatedLoop backgroundThread;
+    private final SimulatedLoop blockingThread;
+    private final long wallClockOffsetMicros;
+
+    public SimulatedNodeRuntime(SimulatedProcess process, SimulatedNetwork network, int replicaLoopCount) {
+        this.process = process;
+        this.network = network;
+        controlLoop = SimulatedLoop.createEventLoop(process);
+        replicaLoops = Stream.generate(() -> SimulatedLoop.createEventLoop(process))
+                .limit(replicaLoopCount)
+                .toList();
+        walThread = SimulatedLoop.createDiskThread(process);
+        backgroundThread = SimulatedLoop.createDiskThread(process);
+        blockingThread = SimulatedLoop.createDiskThread(process);
+        wallClockOffsetMicros = process.getRandom().nextLong(-60_000_000, 60_000_000);
+    }
+
+    public StorageEnvironment createStorageEnvironment(Mount mount) {
+        return new StorageEnvironment(mount, mount, walThread, backgroundThread, this::getNanoTime, createRandom());
+    }
+
+    public void stallDisk(long durationNanos) {
+        List.of(walThread, backgroundThread, blockingThread).forEach(thread -> thread.stall(durationNanos));
+    }
+
+    public void stallRandomThread(long durationNanos) {
+        SimulatedLoop replicaLoop = Randomness.drawElement(process.getRandom(), replicaLoops);
+        Randomness.drawElement(process.getRandom(), List.of(controlLoop, replicaLoop, backgroundThread))
+                .stall(durationNanos);
+    }
+
+    @Override
+    public long getNanoTime() {
+        return process.getNanoTime();
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return WALL_CLOCK_ORIGIN_MICROS
+                + wallClockOffsetMicros
+                + process.getScheduler().getNowNanos() / Scheduler.MICROSECOND;
+    }
+
+    @Override
+    public RandomGenerator createRandom() {
+        return process.getRandom().split();
+    }
+
+    @Override
+    public EventLoop getControlLoop() {
+        return controlLoop;
+    }
+
+    @Override
+    public List<EventLoop> getReplicaLoops() {
+        return List.copyOf(replicaLoops);
+    }
+
+    @Override
+    public Network getNetwork() {
+        return this;
+    }
+
+    @Override
+    public Executor getBlockingExecutor() {
+        return blockingThread;
+    }
+
+    /** No simulated fault justifies an exit: a host never runs two processes of one node. */
+    @Override
+    public void exitProcess(String message) {
+        process.getScheduler().reportFailure(new AssertionError(process.getHost() + " exited: " + message));
+    }
+
+    @Override
+    public Listener listen(Function<EventLoop, ConnectionHandler> handlerFactory) {
+        return network.listen(replicaLoops, handlerFactory);
+    }
+
+    @Override
+    public void connect(EventLoop loop, String address, ConnectionHandler handler) {
+        network.connect((SimulatedLoop) loop, address, handler);
+    }
+}

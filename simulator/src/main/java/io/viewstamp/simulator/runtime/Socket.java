@@ -1,0 +1,227 @@
+package io.viewstamp.simulator.runtime;
+
+import io.viewstamp.server.runtime.Connection;
+import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a simulated TCP connection. */
+final class Socket implements Connection {
+    private static final int OVERSIZED_PREFIX_BYTES = 32;
+
+    private final SimulatedNetwork network;
+    private final SimulatedProcess process;
+    private final Scheduler scheduler;
+    private final String remoteHost;
+    private final SimulatedNetwork.Link link;
+    private final Queue<Segment> inFlight = new ArrayDeque<>();
+    private final Queue<byte[]> received = new ArrayDeque<>();
+    private List<byte[]> unflushed = new ArrayList<>();
+    private SimulatedLoop loop;
+    private @Nullable Socket peer;
+    private @Nullable ConnectionHandler handler;
+    private int maxFrameBytes = INITIAL_MAX_FRAME_BYTES;
+    private long unconsumedBytes;
+    private long stallEndNanos;
+    private boolean writable = true;
+    private boolean reading = true;
+    private boolean moving;
+    private boolean dispatchQueued;
+    private boolean endReceived;
+    private boolean closed;
+
+    /** {@code last} marks the end of the stream. */
+    private record Segment(long arrivalNanos, List<byte[]> frames, boolean last) {}
+
+    Socket(SimulatedNetwork network, SimulatedLoop loop, String remoteHost) {
+        this.network = network;
+        this.loop = loop;
+        this.remoteHost = remoteHost;
+        process = loop.getProcess();
+        scheduler = process.getScheduler();
+        link = network.getLink(process.getHost(), remoteHost);
+    }
+
+    void open(Socket otherEnd, Function<EventLoop, ConnectionHandler> handlerFactory) {
+        peer = otherEnd;
+        process.addSocket(this);
+        loop.execute(() -> {
+            handler = handlerFactory.apply(loop);
+            handler.onOpen(this);
+            requestDispatch();
+        });
+    }
+
+    private Socket getPeer() {
+        return Objects.requireNonNull(peer);
+    }
+
+    @Override
+    public void send(byte[] buffer, int offset, int length) {
+        if (!closed) {
+            unflushed.add(Arrays.copyOfRange(buffer, offset, offset + length));
+            unconsumedBytes += length;
+            writable &= unconsumedBytes < network.getSendBufferBytes();
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (!closed && !unflushed.isEmpty()) {
+            transmit(unflushed, false);
+            unflushed = new ArrayList<>();
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return writable && !closed;
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        this.reading = reading;
+        if (reading) {
+            requestDispatch();
+        }
+    }
+
+    @Override
+    public void setMaxFrameBytes(int maxFrameBytes) {
+        this.maxFrameBytes = maxFrameBytes;
+    }
+
+    @Override
+    public void moveTo(EventLoop target, Runnable onMoved) {
+        moving = true;
+        loop = (SimulatedLoop) target;
+        loop.execute(() -> {
+            moving = false;
+            onMoved.run();
+            requestDispatch();
+        });
+    }
+
+    @Override
+    public void close() {
+        flush();
+        abandon(true);
+    }
+
+    @Override
+    public String getRemoteAddress() {
+        return remoteHost;
+    }
+
+    /** Discards the unflushed frames and stops receiving. */
+    void abandon(boolean notifyPeer) {
+        if (!closed) {
+            closed = true;
+            process.removeSocket(this);
+            if (notifyPeer) {
+                transmit(List.of(), true);
+            }
+        }
+    }
+
+    /** Holds back what this end sends, as when one flow is lost on a link that otherwise works. */
+    void stall(long durationNanos) {
+        stallEndNanos = Math.max(stallEndNanos, scheduler.getNowNanos() + durationNanos);
+    }
+
+    void reset() {
+        for (Socket end : List.of(this, getPeer())) {
+            end.inFlight.clear();
+            end.endReceived = true;
+            end.requestDispatch();
+        }
+    }
+
+    private void transmit(List<byte[]> frames, boolean last) {
+        long latencyNanos = link.drawLatencyNanos();
+        inFlight.add(new Segment(scheduler.getNowNanos() + latencyNanos, frames, last));
+        if (inFlight.size() == 1) {
+            scheduler.schedule(latencyNanos, this::deliverSegments);
+        }
+    }
+
+    private void deliverSegments() {
+        while (!inFlight.isEmpty()) {
+            long delayNanos = link.getBlockedNanos() > 0 || !network.isPowered(remoteHost)
+                    ? link.drawRetransmissionNanos()
+                    : Math.max(inFlight.element().arrivalNanos, stallEndNanos) - scheduler.getNowNanos();
+            if (delayNanos > 0) {
+                scheduler.schedule(delayNanos, this::deliverSegments);
+                return;
+            }
+            getPeer().receive(inFlight.remove());
+        }
+    }
+
+    private void receive(Segment segment) {
+        if (closed) {
+            // The host answers data for a connection that it no longer has with a reset.
+            if (!segment.last && inFlight.isEmpty()) {
+                transmit(List.of(), true);
+            }
+        } else if (!endReceived) {
+            received.addAll(segment.frames);
+            endReceived = segment.last;
+            requestDispatch();
+        }
+    }
+
+    private boolean isWritableAgain() {
+        return !writable && unconsumedBytes <= network.getSendBufferBytes() / 2;
+    }
+
+    private void requestDispatch() {
+        if (!dispatchQueued && !closed) {
+            dispatchQueued = true;
+            SimulatedLoop dispatchLoop = loop;
+            dispatchLoop.execute(() -> dispatchEvents(dispatchLoop));
+        }
+    }
+
+    private void dispatchEvents(SimulatedLoop dispatchLoop) {
+        dispatchQueued = false;
+        if (!dispatchLoop.equals(loop)) {
+            requestDispatch();
+            return;
+        }
+        while (handler != null && !closed && !moving) {
+            if (isWritableAgain()) {
+                writable = true;
+                handler.onWritable();
+            } else if (reading && !received.isEmpty()) {
+                dispatchFrame(handler, received.remove());
+            } else if (reading && endReceived) {
+                abandon(true);
+                handler.onClosed(ConnectionHandler.CloseCause.CLOSED_BY_REMOTE, "connection reset");
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void dispatchFrame(ConnectionHandler target, byte[] frame) {
+        Socket sender = getPeer();
+        sender.unconsumedBytes -= frame.length;
+        if (sender.isWritableAgain()) {
+            sender.requestDispatch();
+        }
+        scheduler.addToHash(Arrays.hashCode(frame));
+        if (frame.length > maxFrameBytes) {
+            target.onOversizedFrame(Arrays.copyOf(frame, OVERSIZED_PREFIX_BYTES), frame.length);
+        } else {
+            target.onFrame(frame, 0, frame.length);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.viewstamp.simulator.workload;
+
+import static io.viewstamp.simulator.runtime.Randomness.drawElement;
+import static io.viewstamp.simulator.runtime.Randomness.drawElements;
+
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.InitRequest;
+import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.protocol.NodeName;
+import io.viewstamp.protocol.ResizeNamespaceRequest;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.protocol.TransferPrimaryRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Initializes the cluster, and then issues a random subset of the administrative commands. */
+final class Administrator {
+    /** The one namespace that is deleted and created again. */
+    static final String TRANSIENT_NAMESPACE = "transient";
+
+    private final ClientProcess process;
+    private final List<String> nodes;
+    private final List<Command> enabledCommands;
+    private final Map<String, Long> groupIdsByNamespace = new TreeMap<>();
+    private final Map<String, Integer> replicaCountsByNamespace = new TreeMap<>();
+    private boolean initialized;
+    private boolean active;
+
+    private enum Command {
+        RECREATE,
+        MOVE,
+        RESIZE,
+        TRANSFER_PRIMARY,
+        DRAIN,
+        STATUS
+    }
+
+    Administrator(ClientProcess process, List<String> nodes) {
+        this.process = process;
+        this.nodes = nodes;
+        enabledCommands = drawElements(
+                process.random, List.of(Command.values()), process.random.nextInt(1, Command.values().length + 1));
+    }
+
+    boolean isResizeEnabled() {
+        return enabledCommands.contains(Command.RESIZE);
+    }
+
+    boolean isRecreationEnabled() {
+        return enabledCommands.contains(Command.RECREATE);
+    }
+
+    boolean isInitialized() {
+        return initialized;
+    }
+
+    /** Returns the namespaces that {@link #createNamespace} has created. */
+    Map<String, Long> getGroupIdsByNamespace() {
+        return groupIdsByNamespace;
+    }
+
+    void initCluster() {
+        AdminRequest.Builder request =
+                AdminRequest.newBuilder().setInit(InitRequest.newBuilder().setClusterId(process.random.nextLong() | 1));
+        process.retryCall(() -> sendRequest(request), _ -> initialized = true);
+    }
+
+    /** Retries until the namespace exists. */
+    void createNamespace(String namespace, int replicaCount) {
+        AdminRequest.Builder request = createNamespaceRequest(namespace, replicaCount);
+        process.retryCall(() -> sendRequest(request), response -> {
+            groupIdsByNamespace.put(namespace, response.getRoute().getGroupId());
+            replicaCountsByNamespace.put(namespace, replicaCount);
+        });
+    }
+
+    int drawReplicaCount() {
+        return nodes.size() >= 5 && process.random.nextBoolean() ? 5 : 3;
+    }
+
+    void start() {
+        active = true;
+        sendRandomCommand();
+    }
+
+    void stop() {
+        active = false;
+    }
+
+    private void sendRandomCommand() {
+        if (active) {
+            Command command = drawElement(process.random, enabledCommands);
+            AdminRequest.Builder request = createRequest(command);
+            String counter = "admin." + request.getBodyCase() + ".";
+            process.onCompletion(
+                    sendRequest(request),
+                    _ -> process.scheduler.incrementCounter(counter + "OK"),
+                    error -> process.scheduler.incrementCounter(counter + error.getCode()));
+            process.scheduleTask(300, 3000, this::sendRandomCommand);
+        }
+    }
+
+    private AdminRequest.Builder createRequest(Command command) {
+        String namespace = drawElement(process.random, List.copyOf(replicaCountsByNamespace.keySet()));
+        AdminRequest.Builder request = AdminRequest.newBuilder();
+        return switch (command) {
+            case RECREATE ->
+                process.random.nextInt(3) > 0
+                        ? createNamespaceRequest(TRANSIENT_NAMESPACE, drawReplicaCount())
+                        : request.setDeleteNamespace(NamespaceName.newBuilder().setNamespace(TRANSIENT_NAMESPACE));
+            case MOVE ->
+                request.setMoveNamespace(MoveNamespaceRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .addAllNodes(drawElements(
+                                process.random, nodes, replicaCountsByNamespace.getOrDefault(namespace, 3))));
+            case RESIZE -> {
+                int replicaCount = drawReplicaCount();
+                replicaCountsByNamespace.put(namespace, replicaCount);
+                yield request.setResizeNamespace(ResizeNamespaceRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .setReplicaCount(replicaCount));
+            }
+            case TRANSFER_PRIMARY ->
+                request.setTransferPrimary(TransferPrimaryRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .setNode(drawElement(process.random, nodes)));
+            // Always the same node, so that enough others remain.
+            case DRAIN ->
+                nodes.size() > 3
+                        ? request.setDrainNode(NodeName.newBuilder().setNode(nodes.getFirst()))
+                        : createRequest(Command.STATUS);
+            case STATUS -> request.setStatus(StatusRequest.getDefaultInstance());
+        };
+    }
+
+    private AdminRequest.Builder createNamespaceRequest(String namespace, int replicaCount) {
+        return AdminRequest.newBuilder()
+                .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .setReplicaCount(replicaCount)
+                        .setRequestToken(process.random.nextLong() | 1));
+    }
+
+    private CompletableFuture<AdminResponse> sendRequest(AdminRequest.Builder request) {
+        CompletableFuture<AdminResponse> future = process.client.getAdmin().callAsync(request.build());
+        if (process.scheduler.isTracing()) {
+            String text = request.toString().replaceAll("\\s+", " ");
+            process.scheduler.printTrace("ADMIN " + text);
+            var _ = future.whenComplete((_, error) ->
+                    process.scheduler.printTrace("ADMIN " + text + "-> " + (error == null ? "OK" : error)));
+        }
+        return future;
+    }
+}

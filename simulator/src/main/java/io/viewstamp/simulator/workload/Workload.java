@@ -1,0 +1,214 @@
+package io.viewstamp.simulator.workload;
+
+import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
+import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
+
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.simulator.cluster.Cluster;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testkit.history.History;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** All clients of a run. A {@code listMissing} method describes what a phase still waits for. */
+public final class Workload {
+    private static final String ADMIN_HOST = "admin";
+    private static final String FINAL_NAMESPACE = "final";
+    private static final long SAMPLE_INTERVAL_NANOS = 10 * Scheduler.MILLISECOND;
+    private static final long PROBE_INTERVAL_NANOS = 500 * Scheduler.MILLISECOND;
+
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final Recorder recorder;
+    private final Administrator administrator;
+    private final List<String> namespaces;
+    private final List<String> workerHosts;
+    private final List<Worker> workers = new ArrayList<>();
+    private final Set<String> missingReads = new TreeSet<>();
+    private int workerCount;
+    private boolean faultsActive;
+    private long progressStartNanos = -1;
+
+    public Workload(Cluster cluster, SplittableRandom random) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.random = random;
+        recorder = new Recorder(scheduler);
+        administrator = new Administrator(
+                new ClientProcess(cluster, ADMIN_HOST, Duration.ofSeconds(8), random.split()), cluster.getNodeNames());
+        namespaces = createNames("ns", random.nextInt(1, 4));
+        workerHosts = createNames("w", random.nextInt(2, 5));
+    }
+
+    private static List<String> createNames(String prefix, int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> prefix + number)
+                .toList();
+    }
+
+    public List<String> listClientHosts() {
+        List<String> hosts = new ArrayList<>(workerHosts);
+        hosts.add(ADMIN_HOST);
+        return hosts;
+    }
+
+    public boolean isResizeEnabled() {
+        return administrator.isResizeEnabled();
+    }
+
+    public void initCluster() {
+        administrator.initCluster();
+    }
+
+    public List<String> listMissingInit() {
+        return administrator.isInitialized() ? List.of() : List.of("the initialization");
+    }
+
+    public void createNamespaces() {
+        namespaces.forEach(namespace -> administrator.createNamespace(namespace, administrator.drawReplicaCount()));
+    }
+
+    public List<String> listMissingNamespaces() {
+        return listMissingCreations(namespaces);
+    }
+
+    private List<String> listMissingCreations(List<String> expected) {
+        return expected.stream()
+                .filter(namespace -> !administrator.getGroupIdsByNamespace().containsKey(namespace))
+                .map(namespace -> "the creation of " + namespace)
+                .toList();
+    }
+
+    /** Starts the workers, their faults and the administrative commands. */
+    public void start() {
+        workerHosts.forEach(host -> workers.add(startWorker(host)));
+        faultsActive = true;
+        administrator.start();
+        sampleLeadership();
+        probeNamespaces();
+        scheduleWorkerFault();
+    }
+
+    private Worker startWorker(String host) {
+        List<String> usedNamespaces = new ArrayList<>(namespaces);
+        if (administrator.isRecreationEnabled()) {
+            usedNamespaces.add(Administrator.TRANSIENT_NAMESPACE);
+        }
+        Duration timeout = Duration.ofMillis(drawLogUniform(random, 400, 8000));
+        return new Worker(
+                new ClientProcess(cluster, host, timeout, random.split()),
+                host + "." + ++workerCount,
+                usedNamespaces,
+                recorder);
+    }
+
+    /** Also samples paused workers, whose application threads could run before their I/O thread does. */
+    private void sampleLeadership() {
+        workers.forEach(Worker::sampleLeadership);
+        scheduler.schedule(SAMPLE_INTERVAL_NANOS, this::sampleLeadership);
+    }
+
+    private void probeNamespaces() {
+        if (progressStartNanos >= 0) {
+            workers.forEach(worker -> worker.probeNamespaces(progressStartNanos));
+        }
+        scheduler.schedule(PROBE_INTERVAL_NANOS, this::probeNamespaces);
+    }
+
+    private void scheduleWorkerFault() {
+        scheduler.schedule(drawMillisAsNanos(random, 500, 6000), () -> {
+            if (faultsActive) {
+                injectWorkerFault(random.nextInt(workers.size()));
+                scheduleWorkerFault();
+            }
+        });
+    }
+
+    private void injectWorkerFault(int index) {
+        Worker worker = workers.get(index);
+        String host = workerHosts.get(index);
+        switch (random.nextInt(3)) {
+            case 0 -> {
+                recordFault("WORKER_PAUSE", host);
+                worker.pause(drawMillisAsNanos(random, 100, 5000));
+            }
+            case 1 -> {
+                recordFault("WORKER_CRASH", host);
+                worker.terminate(random.nextBoolean());
+                workers.set(index, startWorker(host));
+            }
+            default -> {
+                recordFault("SESSION_END", host);
+                worker.endRandomSession();
+            }
+        }
+    }
+
+    private void recordFault(String name, String host) {
+        scheduler.incrementCounter("fault." + name);
+        scheduler.printTrace("FAULT " + name + " " + host);
+    }
+
+    /** Stops worker faults and administrative commands, and creates one more namespace to test the catalog. */
+    public void stopFaults() {
+        faultsActive = false;
+        administrator.stop();
+        administrator.createNamespace(FINAL_NAMESPACE, 3);
+    }
+
+    /** From now on, only later writes, events and grants count as progress. */
+    public void resetProgress() {
+        progressStartNanos = scheduler.getNowNanos();
+    }
+
+    public List<String> listMissingProgress() {
+        List<String> missing = new ArrayList<>(listMissingCreations(List.of(FINAL_NAMESPACE)));
+        workers.forEach(worker -> missing.addAll(worker.listMissingProgress(progressStartNanos)));
+        List<String> elections = new ArrayList<>(List.of(SessionActor.ELECTION));
+        for (int shard = 0; shard < SessionActor.SHARD_COUNT; shard++) {
+            elections.add(
+                    FencingToken.forShard(SessionActor.SHARD_SET, shard, 0).election());
+        }
+        for (String namespace : namespaces) {
+            elections.stream()
+                    .filter(election -> !recorder.hasLeaderSince(namespace, election, progressStartNanos))
+                    .forEach(election -> missing.add("a leader of " + election + " in " + namespace));
+        }
+        return missing;
+    }
+
+    public List<String> listMissingReplicas() {
+        return administrator.getGroupIdsByNamespace().values().stream()
+                .flatMap(groupId -> cluster.getMonitor().listUnrecoveredMembers(groupId).stream())
+                .toList();
+    }
+
+    /** Ends the workers, and reads every key through a new client, which exposes a lost write. */
+    public void startFinalReads() {
+        workers.forEach(worker -> worker.terminate(true));
+        workers.clear();
+        ClientProcess reader = new ClientProcess(cluster, ADMIN_HOST, Duration.ofSeconds(5), random.split());
+        for (String namespace : namespaces) {
+            KeyActor actor = new KeyActor(reader, "reader", reader.client.getNamespace(namespace), recorder);
+            for (String key : KeyActor.KEYS) {
+                String description = "a read of " + key + " in " + namespace;
+                missingReads.add(description);
+                reader.retryCall(() -> actor.readKey(key), _ -> missingReads.remove(description));
+            }
+        }
+    }
+
+    public List<String> listMissingReads() {
+        return List.copyOf(missingReads);
+    }
+
+    public History createHistory() {
+        return recorder.createHistory();
+    }
+}

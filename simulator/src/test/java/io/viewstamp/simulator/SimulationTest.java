@@ -1,0 +1,64 @@
+package io.viewstamp.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class SimulationTest {
+    private final StringWriter output = new StringWriter();
+    private final StringWriter errors = new StringWriter();
+
+    @Test
+    void passesSeedsThatExerciseFaultsAndClients() throws IOException {
+        int exitCode = runCommand("--seed", "1", "--runs", "36", "--threads", "2", "--json");
+
+        assertThat(exitCode).as(errors.toString()).isZero();
+        JsonNode result = new ObjectMapper().readTree(output.toString());
+        assertThat(result.get("runs").asInt()).isEqualTo(36);
+        JsonNode coverage = result.get("coverage");
+        assertThat(new String[] {
+                    "protocol.VIEW_CHANGE_STARTED",
+                    "fault.DISK_WIPE",
+                    "fault.REBOOT_ALL",
+                    "client.CAS.OK",
+                    "client.LEAD.OK",
+                    "client.WATCH_EVENT.OK",
+                    "admin.MOVE_NAMESPACE.OK"
+                })
+                .allMatch(name -> coverage.path(name).asLong() > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {101, 102, 103})
+    void repeatsASeedExactlyWithAndWithoutTracing(long seed) {
+        Simulation.Result first = Simulation.runSeed(seed, null);
+        Simulation.Result second = Simulation.runSeed(seed, new PrintStream(OutputStream.nullOutputStream()));
+
+        assertThat(second.traceHash()).isEqualTo(first.traceHash());
+        assertThat(second.counters()).isEqualTo(first.counters());
+        assertThat(Simulation.runSeed(-seed, null).traceHash()).isNotEqualTo(first.traceHash());
+    }
+
+    @Test
+    void rejectsAnInvalidRunCount() {
+        assertThat(runCommand("--runs", "0")).isEqualTo(2);
+        assertThat(errors.toString()).contains("--runs must be positive");
+    }
+
+    private int runCommand(String... arguments) {
+        return new CommandLine(new SimulateCommand())
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute(arguments);
+    }
+}
