@@ -137,6 +137,46 @@ class NodeFailureTest {
     }
 
     @Test
+    void nodeWithoutQuorumAnswersParkedRequestsInOrder() throws IOException {
+        TestNode survivor = cluster.findBackups().getFirst();
+        cluster.nodes.stream().filter(node -> !node.equals(survivor)).forEach(TestNode::stop);
+        try (WireConnection connection = WireConnection.openClient(survivor.port)) {
+            for (int index = 0; index < KEY_COUNT; index++) {
+                connection.sendRequest(cluster.createPut("key", "value"));
+            }
+            for (int requestId = 1; requestId <= KEY_COUNT; requestId++) {
+                Response response = connection.readResponse();
+                assertThat(response.getId()).isEqualTo(requestId);
+                assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.NOT_PRIMARY);
+            }
+        }
+    }
+
+    @Test
+    void supersededProcessExits() throws IOException {
+        cluster.put("key", "value");
+        TestNode original = cluster.findBackups().getFirst();
+        original.stop();
+        List<String> seeds = cluster.nodes.stream()
+                .map(node -> TestNode.formatAddress(node.port))
+                .toList();
+        TestNode successor = new TestNode(original.name, original.port, directory.resolve("successor"), seeds, 1);
+        cluster.nodes.add(successor);
+        successor.start();
+        cluster.waitUntilNormal(successor);
+        successor.stop();
+
+        // With a trusted disk the original resumes under its earlier incarnation, as a duplicate process would.
+        original.start(true);
+        waitUntil("the original exits", () -> {
+            cluster.put("key", "value");
+            return !original.exitMessages.isEmpty();
+        });
+        assertThat(original.exitMessages).singleElement().asString().contains("another process", original.name);
+        original.exitMessages.clear();
+    }
+
+    @Test
     void nodeOfAnotherClusterAtAFormerAddressIsRefused() throws IOException {
         cluster.put("key", "ours");
         TestNode former = cluster.findPrimary();

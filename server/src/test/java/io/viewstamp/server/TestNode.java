@@ -53,6 +53,10 @@ final class TestNode implements NodeObserver {
     }
 
     void start() {
+        start(false);
+    }
+
+    void start(boolean trustDisk) {
         reports.clear();
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         runtime = new NettyRuntime(name, address, loopCount, exitMessages::add);
@@ -65,7 +69,7 @@ final class TestNode implements NodeObserver {
                 runtime.createRandom());
         NodeIdentity identity = new NodeIdentity(name, formatAddress(port), "", seeds, Duration.ofMinutes(10));
         node = new Node(
-                identity, OPTIONS, new StorageOptions(name, false, 4096, 256 << 10, 4), environment, runtime, this);
+                identity, OPTIONS, new StorageOptions(name, trustDisk, 4096, 256 << 10, 4), environment, runtime, this);
         node.start().join();
     }
 
