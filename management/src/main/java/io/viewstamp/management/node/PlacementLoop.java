@@ -67,8 +67,11 @@ final class PlacementLoop {
         Map<Long, LedGroup> groups = supervisor.getLedGroups();
         if (handingOver) {
             handedOverGroupIds.addAll(groups.keySet());
-            // The view changes need this node's answers, so it waits for them to end.
-            if (!coordinator.transferAllPrimaries(groups) && !supervisor.isAnyChanging(handedOverGroupIds)) {
+            // The view changes need this node's answers, so it waits for them to end. It also waits for a transfer
+            // that is not possible yet, because a backup is catching up or gossip has not arrived.
+            if (!coordinator.transferAllPrimaries(groups)
+                    && !supervisor.isAnyServingWithBackups()
+                    && !supervisor.isAnyChanging(handedOverGroupIds)) {
                 completeHandover();
             }
             scheduleIteration(handoverCallbacks.isEmpty() ? ACTIVE_INTERVAL_NANOS : HANDOVER_INTERVAL_NANOS);

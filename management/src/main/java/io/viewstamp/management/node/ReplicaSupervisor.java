@@ -93,6 +93,11 @@ final class ReplicaSupervisor {
         return groups;
     }
 
+    boolean isAnyServingWithBackups() {
+        return replicas.values().stream()
+                .anyMatch(replica -> replica.serving() && replica.members().size() > 1);
+    }
+
     /** Returns true if one of the groups has a local replica that is not in normal operation. */
     boolean isAnyChanging(Set<Long> groupIds) {
         return replicas.values().stream()
