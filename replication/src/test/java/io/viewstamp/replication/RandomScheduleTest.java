@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -31,9 +30,12 @@ class RandomScheduleTest {
                 .parallel()
                 .forEach(seed -> events.addAll(new Schedule(seed).run()));
 
+        // Scripted tests cover the three events that are rare or outside the fault model.
         assertThat(events)
-                .containsAll(EnumSet.complementOf(
-                        EnumSet.of(ProtocolEvent.INCARNATION_SUPERSEDED, ProtocolEvent.GROUP_RECOVERY_REFUSED)));
+                .containsAll(EnumSet.complementOf(EnumSet.of(
+                        ProtocolEvent.GROUP_RECOVERY_FETCHED_EPOCH_START,
+                        ProtocolEvent.INCARNATION_SUPERSEDED,
+                        ProtocolEvent.GROUP_RECOVERY_REFUSED)));
     }
 
     private static final class Schedule {
@@ -44,7 +46,10 @@ class RandomScheduleTest {
         private final int maxLossCount;
         private final List<Configuration> configurations = new ArrayList<>();
         private final Map<String, List<TestNode.Disk>> diskCopies = new HashMap<>();
-        private final Set<String> lostNodes = new TreeSet<>();
+
+        /** The nodes that count toward the f losses, with the latest epoch at the time of the loss. */
+        private final Map<String, Long> lossEpochs = new HashMap<>();
+
         private final int faultPercent;
         private int commandCount;
 
@@ -130,8 +135,8 @@ class RandomScheduleTest {
                 } else if (configuration.epoch() < configurations.size()) {
                     assertThat(configuration).isEqualTo(configurations.get((int) configuration.epoch()));
                 }
-                if (lostNodes.contains(node.name) && hasDurablyRecovered(node)) {
-                    lostNodes.remove(node.name);
+                if (lossEpochs.containsKey(node.name) && hasDurablyRecovered(node)) {
+                    lossEpochs.remove(node.name);
                 }
             }
         }
@@ -141,9 +146,12 @@ class RandomScheduleTest {
                 return false;
             }
             Metadata metadata = Metadata.decode(node.durableDisk.metadata());
+            // Until the epoch ends, a reconfiguration may still name the learner that the node was.
+            boolean retired = metadata.mode == Metadata.Mode.RETIRED
+                    && metadata.configuration.epoch() > lossEpochs.get(node.name);
             return metadata.configuration.equals(configurations.getLast())
                     && !metadata.nextEpochForgotten
-                    && (metadata.mode == Metadata.Mode.MEMBER || metadata.mode == Metadata.Mode.RETIRED)
+                    && (metadata.mode == Metadata.Mode.MEMBER || retired)
                     && group.findPrimary() != null
                     && group.findPrimary().replica.isAcceptingCommands()
                     && group.findPrimary().replica.getConfiguration().equals(metadata.configuration);
@@ -176,10 +184,10 @@ class RandomScheduleTest {
         }
 
         private void loseState(TestNode node) {
-            if (node.durableDisk == null || (!lostNodes.contains(node.name) && lostNodes.size() >= maxLossCount)) {
+            if (node.durableDisk == null || (!lossEpochs.containsKey(node.name) && lossEpochs.size() >= maxLossCount)) {
                 return;
             }
-            lostNodes.add(node.name);
+            lossEpochs.put(node.name, configurations.getLast().epoch());
             List<TestNode.Disk> copies = diskCopies.getOrDefault(node.name, List.of());
             if (!copies.isEmpty() && random.nextBoolean()) {
                 node.restart(pick(copies), random.nextBoolean() ? Condition.UNVERIFIED : Condition.STALE);
@@ -214,7 +222,7 @@ class RandomScheduleTest {
                 node.replica.onConfigurationAnnounced(configuration);
             } else if (node.replica == null
                     && configuration.members().contains(node.name)
-                    && (lostNodes.contains(node.name) || node.durableDisk == null)) {
+                    && (lossEpochs.containsKey(node.name) || node.durableDisk == null)) {
                 node.wipe(configuration);
             }
         }
@@ -224,7 +232,7 @@ class RandomScheduleTest {
             for (TestNode node : group.nodes.values()) {
                 node.paused = false;
                 node.diskStalled = false;
-                if (node.replica == null && lostNodes.contains(node.name)) {
+                if (node.replica == null && lossEpochs.containsKey(node.name)) {
                     node.wipe(configurations.getLast());
                 }
                 announce(node, configurations.getLast());

@@ -1,0 +1,63 @@
+# Replication: what the papers say, and where we depart from them
+
+Sources read: Liskov and Cowling, *Viewstamped Replication Revisited* (VRR), sections 1 to 4 and 7; Michael, Ports,
+Sharma and Szekeres, *Recovering Shared Objects Without Stable Storage* (DISC 2017), its introduction.
+
+## What VRR says
+
+A primary, fixed by the view number, orders requests and commits each one that f+1 of 2f+1 replicas hold. Backups that
+stop hearing from it send their whole logs to the next primary, which takes the one with the greatest last normal view,
+then the greatest length. Nothing is written to disk: a crashed replica asks f+1 others, the primary among them, for
+the log. A reconfiguration is the last request of an epoch, and replaced replicas serve state until f+1 new ones have
+it. The paper assumes that a majority never restarts at once.
+
+Michael et al. show that this recovery restores the operations a replica held but not the promises it made, and repair
+it with crash vectors: each reply lists the incarnations its sender knows, and a collector drops replies of
+incarnations that have since been superseded.
+
+## Departures
+
+| VRR | Here | Why | Test |
+|---|---|---|---|
+| No disk | An entry counts after `fdatasync`; metadata is durable before any message | A power loss of all members must lose nothing | `commitsOnlyWhatAQuorumHasSynced` |
+| State transfer truncates, then adopts the view | Entries are staged; log and last normal view change in one write | The short log wins the next view change | `keepsItsLogUntilTheLogOfTheLaterViewHasArrived` |
+| One timeout starts a view change | A quorum of current suspicions does | One broken link would disrupt the group forever | `oneBrokenLinkChangesNoView` |
+| Recovery has one round | It first reads, then registers, an incarnation | A delayed DoViewChange outlives its sender's memory | `discardsTheVoteOfAnEarlierIncarnation` |
+| A majority never restarts | Group recovery, a view change among all members | Any disk may be an old copy | `groupRecoveryNeedsEveryMember` |
+| Messages carry logs | They carry positions | A view change must not cost a state transfer | `newPrimaryFetchesACommittedEntryThatItLacks` |
+| Reads go through the log, or use leases | A quorum confirms the view | No disk and no clock | `neverConfirmsAReadOnADeposedPrimary` |
+| The client table changes at prepare time | It is part of the state machine | A truncated request suppresses its own retry | in the `statemachine` module |
+| CheckEpoch is a logged request | It is a quorum-confirmed read in the new epoch | A primary serves only after its first entry has committed, so the read proves the same | `swapsResizesAndLeavesTombstones` |
+
+## Decisions
+
+**One durability barrier instead of a rule per message.** A replica changes its metadata in memory at once, and all its
+outgoing messages wait until that write is durable. The alternative, an "installing" status that waits before the change,
+drops the Prepares that arrive meanwhile and needs one more round trip. With the barrier no message type can be forgotten.
+
+**No viewstamps in the log.** Raft-style matching would reuse an uncommitted suffix. We refetch everything after the
+replica's own commit number: that suffix is a few entries, and StartView carries it. A shortcut for logs with the same
+last normal view was designed and dropped, because a member that fetched committed entries while entering an epoch has
+last normal view 0 without holding view 0's log.
+
+**Committed entries install early.** Staging a whole transfer needs unbounded memory, and loses all progress at a view
+change. Committed entries that reach at least as far as the replica's log can replace it at once: every committed entry
+it held is among them. The checkpoint download belongs to the replica, not to its status, so it survives view changes.
+
+**Who may enter an epoch without recovery.** The first idea was "any member that is not recovering". Reasoning found this
+counterexample with a single loss. A commits the move from {A,B,C} to {A,B,D}, and A and D commit w in the new epoch. A
+is wiped, and recovers in the *old* epoch from B and C, who missed the commit. A and B then enter the new epoch as fresh
+members and form a quorum without w. Naming each member's incarnation in the configuration is not enough, since a number
+that only the old primary saw can be chosen again. So a replica whose recovery ends with a reconfiguration at the end of
+its log recovers again in the next epoch (`memberThatRecoveredInTheOldEpochRecoversAgainInTheNewOne`).
+
+**Timers run on ticks, capped at 100 ms a step.** A replica that resumes from a pause would otherwise time out before it
+has read the answers that wait in its sockets.
+
+## Random schedules
+
+`RandomScheduleTest` reorders, duplicates and delays any message, across restarts and epochs, which TCP in the whole-node
+simulator never does. The first 20,000 seeds lost no commit. One, seed 12311, ended without a primary. The replicas were
+right and the test was wrong: it wiped a learner, stopped counting that loss once the node held a tombstone, and wiped a
+second node after the primary had named the wiped learner, so the group refused service after two known losses. The test
+now counts such a loss until the epoch ends.
