@@ -14,6 +14,9 @@ final class BackupProgress {
 
     final String node;
 
+    /** The latest read round that the backup was sent. */
+    long askedRound;
+
     /** The latest read round that the backup has confirmed. */
     long confirmedRound;
 

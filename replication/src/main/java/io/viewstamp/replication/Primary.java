@@ -9,6 +9,7 @@ import io.viewstamp.replication.Message.LearnerTarget;
 import io.viewstamp.replication.Message.PingPrimary;
 import io.viewstamp.replication.Message.PrepareOk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class Primary implements Role {
 
     /** How much log a lagging backup may keep in memory, so that a short outage needs no checkpoint transfer. */
     private static final int MAX_RETAINED_BYTES = 16 * 1024 * 1024;
+
+    /** Scatters the hash codes of similar node names. */
+    private static final int HASH_MULTIPLIER = 0x9E3779B9;
 
     private final ReplicaContext context;
     private final ReplicaState state;
@@ -37,6 +41,8 @@ final class Primary implements Role {
         this.context = context;
         state = context.state;
         context.getOtherMembers().forEach(member -> backups.add(new BackupProgress(context, member)));
+        // All groups of a node rank their backups alike, so that their read rounds share writes.
+        backups.sort(Comparator.comparingInt(backup -> (context.self + backup.node).hashCode() * HASH_MULTIPLIER));
         readRounds = new ReadRounds(context, backups);
     }
 
@@ -146,7 +152,7 @@ final class Primary implements Role {
             responsiveCount += backup.isResponsive() ? 1 : 0;
             reachableCount += context.host.isReachable(backup.node) ? 1 : 0;
         }
-        readRounds.retransmit();
+        readRounds.tick();
         if (reconfiguration != null && reconfiguration.isExpired()) {
             reconfiguration = null;
         }

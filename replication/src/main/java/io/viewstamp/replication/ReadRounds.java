@@ -2,11 +2,15 @@ package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.ConfirmView;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Confirms, without clocks or disk, that the primary's view is still current. An action waits for a round that began
  * after the action arrived; all actions of one event loop iteration share a round.
+ *
+ * <p>A round goes to the first f backups only, which halves the messages of a read. A backup that is slow to answer
+ * moves to the end of the list. journal/read-rounds.md compares this with asking all backups.
  */
 final class ReadRounds {
     private record Waiter(long round, Runnable action) {}
@@ -16,7 +20,9 @@ final class ReadRounds {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final RetryTimer retryTimer;
     private long startedRound;
+    private long roundAtLastTick;
     private boolean roundNeeded;
+    private boolean askingAll;
 
     ReadRounds(ReplicaContext context, List<BackupProgress> backups) {
         this.context = context;
@@ -40,23 +46,39 @@ final class ReadRounds {
         if (roundNeeded) {
             roundNeeded = false;
             startedRound++;
-            retryTimer.reset();
             sendRound();
             runConfirmed();
         }
     }
 
-    void retransmit() {
-        if (!waiters.isEmpty() && retryTimer.pollExpired()) {
+    /** Asks every backup once a round has stayed unconfirmed from one tick to the next. */
+    void tick() {
+        long oldestRound =
+                waiters.isEmpty() ? Long.MAX_VALUE : waiters.getFirst().round();
+        boolean overdue = oldestRound <= roundAtLastTick;
+        roundAtLastTick = startedRound;
+        if (!overdue) {
+            askingAll = false;
+        } else if (!askingAll) {
+            askingAll = true;
+            backups.sort(Comparator.comparing(
+                    backup -> backup.askedRound >= oldestRound && backup.confirmedRound < oldestRound));
+            retryTimer.reset();
+            sendRound();
+        } else if (retryTimer.pollExpired()) {
             sendRound();
         }
     }
 
     private void sendRound() {
         var request = new ConfirmView(startedRound);
-        for (BackupProgress backup : backups) {
+        int missingCount = askingAll ? backups.size() : context.getQuorumSize() - 1;
+        for (int index = 0; index < backups.size() && missingCount > 0; index++) {
+            BackupProgress backup = backups.get(index);
             if (backup.isJoined() && backup.confirmedRound < startedRound) {
+                backup.askedRound = startedRound;
                 backup.send(request);
+                missingCount -= context.host.isReachable(backup.node) ? 1 : 0;
             }
         }
     }

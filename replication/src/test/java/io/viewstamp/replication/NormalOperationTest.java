@@ -48,6 +48,22 @@ class NormalOperationTest extends ScriptedGroupTest {
     }
 
     @Test
+    void asksOneBackupForAReadAndAnotherOnceThatOneIsSilent() {
+        group.holdRule = packet -> packet.is(Message.ConfirmView.class);
+        var first = group.startRead(a);
+        group.settle();
+        assertThat(group.held).hasSize(1);
+        String silentBackup = group.held.getFirst().to();
+        group.holdRule = packet -> packet.to().equals(silentBackup);
+        group.run(3 * TestGroup.TICK_MILLIS);
+        assertThat(first).isTrue();
+
+        var second = group.startRead(a);
+        group.settle();
+        assertThat(second).isTrue();
+    }
+
+    @Test
     void neverConfirmsAReadOnADeposedPrimary() {
         a.paused = true;
         group.run(200);
