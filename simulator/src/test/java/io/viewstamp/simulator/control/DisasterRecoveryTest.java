@@ -1,0 +1,225 @@
+package io.viewstamp.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FinishRestoreRequest;
+import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.protocol.ImportRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.RangeResponse;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DisasterRecoveryTest {
+    @Test
+    void forcedRecoveryUsesANewGroupThatAReturningMemberCannotJoin() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
+        long oldGroupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        String largeValue = "v".repeat(100_000);
+        IntStream.range(0, 6).forEach(index -> cluster.put(oldGroupId, "key" + index, largeValue));
+        long survivingToken = cluster.campaign(oldGroupId, 10_000);
+        cluster.runForMillis(1_000);
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("is serving");
+        cluster.getNode("n6").kill();
+        long lostRevision = cluster.put(oldGroupId, "lost", "value");
+        cluster.getNode("n4").kill();
+        cluster.getNode("n5").kill();
+        cluster.getNode("n6").start();
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getStatus("n1", "orders").getRemedy()).isEqualTo("viewstamp namespace force-recover orders");
+
+        long newGroupId =
+                cluster.run("n2", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        cluster.getNode("n4").start();
+        cluster.getNode("n5").start();
+        cluster.waitUntilHealthy("default", "orders");
+
+        assertThat(newGroupId).isGreaterThan(oldGroupId);
+        IntStream.range(0, 6)
+                .forEach(index ->
+                        assertThat(cluster.getValues(newGroupId, "key" + index)).containsExactly(largeValue));
+        assertThat(cluster.getValues(newGroupId, "lost")).isEmpty();
+        assertThat(cluster.offer(oldGroupId, List.of("n4"), Requests.get("lost"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
+        assertThat(cluster.callGroup(newGroupId, Requests.putFenced(survivingToken))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.FENCED);
+        assertThat(cluster.campaign(newGroupId, 1_000))
+                .as("the token during the grant delay")
+                .isZero();
+        cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
+        assertThat(cluster.campaign(newGroupId, 10_000)).isGreaterThan(lostRevision);
+    }
+
+    @Test
+    void forcedRecoveryAlsoReplacesALostCatalog() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long oldGroupId =
+                cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        cluster.put(oldGroupId, "key", "value");
+        cluster.runForMillis(1_000);
+        cluster.getNode("n1").restartEmpty();
+        cluster.getNode("n2").restartEmpty();
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getStatus("n1").getCatalog().getRemedy())
+                .isEqualTo("viewstamp namespace force-recover _catalog");
+
+        long newGroupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        cluster.run("n2", Requests.forceRecovery("default"));
+
+        assertThat(newGroupId).isGreaterThan(oldGroupId);
+        assertThat(cluster.getValues(newGroupId, "key")).containsExactly("value");
+        cluster.waitUntilHealthy("default", "orders");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3"})
+    void forcedRecoveryKeepsEveryWriteOnTheDiskOfARebootedSurvivor(String survivor) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long oldGroupId =
+                cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        cluster.put(oldGroupId, "first", "value");
+        cluster.put(oldGroupId, "last", "value");
+        cluster.runForMillis(1_000);
+        for (String node : cluster.getNodeNames()) {
+            if (node.equals(survivor)) {
+                cluster.getNode(node).reboot();
+            } else {
+                cluster.getNode(node).restartEmpty();
+            }
+        }
+        cluster.runForMillis(10_000);
+
+        long newGroupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        assertThat(cluster.getValues(newGroupId, "first")).containsExactly("value");
+        assertThat(cluster.getValues(newGroupId, "last")).containsExactly("value");
+    }
+
+    @Test
+    void rebuiltCatalogKeepsTheNamesOfServingGroups() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.move("default", "n4", "n5", "n6"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        long revision = cluster.put(groupId, "key", "value");
+        cluster.getNode("n1").kill();
+        cluster.getNode("n2").kill();
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.runExpectingFailure("n4", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .endsWith("force-recover _catalog");
+
+        cluster.run("n4", Requests.forceRecovery("_catalog"));
+        cluster.getNode("n1").start();
+        cluster.getNode("n2").start();
+
+        cluster.waitUntilHealthy("default", "orders");
+        cluster.runExpectingFailure("n1", Requests.create("orders"), FailureCode.ALREADY_EXISTS);
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
+        cluster.run("n2", Requests.delete("orders"));
+        long successorId =
+                cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        assertThat(successorId).isGreaterThan(groupId);
+        assertThat(cluster.put(successorId, "key", "value")).isGreaterThan(revision);
+    }
+
+    @Test
+    void restoreOfAnOldBackupNeverMakesAnOldTokenCurrent() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        cluster.put(groupId, "key", "value");
+        long backedUpToken = cluster.campaign(groupId, 1_000);
+        RangeResponse backup = cluster.callGroup(groupId, Requests.get("key")).getRange();
+        cluster.runForMillis(3_000);
+        long latestToken = cluster.campaign(groupId, 1_000);
+        assertThat(latestToken).isGreaterThan(backedUpToken);
+
+        for (int round = 0; round < 2; round++) {
+            cluster.run("n1", Requests.delete("orders"));
+            long restoredId = startRestore(cluster, "orders");
+            assertThat(cluster.offer(restoredId, cluster.getNodeNames(), Requests.get("key"))
+                            .hasFailure())
+                    .isTrue();
+            // The restore survives a change of the catalog's primary.
+            cluster.getNode(cluster.getStatus("n1").getCatalog().getPrimary()).reboot();
+            cluster.runForMillis(3_000);
+            cluster.run("n2", importKeys(restoredId, backup));
+            cluster.run("n3", finishRestore("orders", restoredId, backup));
+
+            assertThat(cluster.getValues(restoredId, "key")).containsExactly("value");
+            assertThat(cluster.callGroup(restoredId, Requests.putFenced(backedUpToken))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FENCED);
+            long token = cluster.campaign(restoredId, 1_000);
+            assertThat(token).isGreaterThan(latestToken);
+            latestToken = token;
+        }
+    }
+
+    @Test
+    void restoreWithoutASealDelaysGrants() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = startRestore(cluster, "orders");
+
+        cluster.run("n1", finishRestore("orders", groupId, RangeResponse.getDefaultInstance()));
+
+        assertThat(cluster.campaign(groupId, 1_000)).isZero();
+        cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
+        assertThat(cluster.campaign(groupId, 1_000)).isPositive();
+    }
+
+    @Test
+    void abandonedRestoreFreesItsName() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = startRestore(cluster, "orders");
+        assertThat(cluster.runExpectingFailure("n1", Requests.create("orders"), FailureCode.ALREADY_EXISTS))
+                .contains("being restored");
+
+        cluster.runForMillis(65_000);
+
+        cluster.runExpectingFailure(
+                "n1",
+                finishRestore("orders", groupId, RangeResponse.getDefaultInstance()),
+                FailureCode.FAILED_PRECONDITION);
+        cluster.run("n1", Requests.create("orders"));
+        cluster.waitUntilHealthy("default", "orders");
+    }
+
+    private static long startRestore(ScriptedCluster cluster, String namespace) {
+        AdminRequest.Builder request = Requests.create(namespace);
+        request.getCreateNamespaceBuilder().setRestore(true);
+        return cluster.run("n1", request).getRoute().getGroupId();
+    }
+
+    private static AdminRequest.Builder importKeys(long groupId, RangeResponse backup) {
+        return AdminRequest.newBuilder()
+                .setImportKeys(ImportKeysRequest.newBuilder()
+                        .setGroupId(groupId)
+                        .setKeys(ImportRequest.newBuilder().addAllKeyValues(backup.getKeyValuesList())));
+    }
+
+    private static AdminRequest.Builder finishRestore(String namespace, long groupId, RangeResponse backup) {
+        return AdminRequest.newBuilder()
+                .setFinishRestore(FinishRestoreRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .setGroupId(groupId)
+                        .setBackupRevision(backup.getRevision()));
+    }
+}

@@ -1,0 +1,318 @@
+package io.viewstamp.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.client.spi.Transport;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.CampaignRequest;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.InitRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResolveRequest;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.SetBalancerRequest;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.server.NodeIdentity;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.simulator.runtime.SimulatedClientRuntime;
+import io.viewstamp.simulator.runtime.SimulatedNetwork;
+import io.viewstamp.simulator.runtime.SimulatedProcess;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Simulated nodes n1, n2, ..., and a client that sends each request to a chosen node, without retries. */
+final class ScriptedCluster {
+    static final long CLUSTER_ID = 42;
+
+    final Scheduler scheduler = new Scheduler(Boolean.getBoolean("trace") ? System.out : null);
+    final SimulatedNetwork network;
+
+    /** Receives the node and the group id whenever a replica starts or changes its status. */
+    BiConsumer<String, Long> replicaListener = (_, _) -> {};
+
+    private final NavigableMap<String, ScriptedNode> nodes = new TreeMap<>();
+    private final SimulatedClientRuntime client;
+    private final SplittableRandom random;
+    private List<String> isolatedNodes = List.of();
+
+    /** Starts the nodes without initializing them. Dead members are not replaced within the duration of a test. */
+    ScriptedCluster(int nodeCount, long seed) {
+        random = new SplittableRandom(seed);
+        network = new SimulatedNetwork(scheduler, random.split());
+        client = new SimulatedClientRuntime(new SimulatedProcess(scheduler, "client", random.split()), network);
+        List<String> names = IntStream.rangeClosed(1, nodeCount)
+                .mapToObj(number -> "n" + number)
+                .toList();
+        names.forEach(name -> addNode(name, names.stream().limit(3).toList()));
+        renewPartition();
+        runForMillis(500);
+    }
+
+    /** Returns an initialized cluster whose balancer is paused, so that groups stay where a test puts them. */
+    static ScriptedCluster startInitialized(int nodeCount, long seed) {
+        ScriptedCluster cluster = new ScriptedCluster(nodeCount, seed);
+        requireSuccess(cluster.await(cluster.sendInit("n1", CLUSTER_ID, cluster.getNodeNames())));
+        cluster.run(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setSetBalancer(SetBalancerRequest.newBuilder().setPaused(true)));
+        cluster.runForMillis(1_000);
+        return cluster;
+    }
+
+    void addNode(String name, List<String> seedNodes) {
+        List<String> seeds =
+                seedNodes.stream().map(SimulatedNetwork::getAddress).toList();
+        NodeIdentity identity =
+                new NodeIdentity(name, SimulatedNetwork.getAddress(name), "", seeds, Duration.ofHours(1));
+        nodes.put(name, new ScriptedNode(this, identity, random.split()));
+        getNode(name).start();
+    }
+
+    ScriptedNode getNode(String name) {
+        return nodes.get(name);
+    }
+
+    List<String> getNodeNames() {
+        return List.copyOf(nodes.keySet());
+    }
+
+    /** Cuts {@code side} off from all other nodes; without arguments, heals the partition. */
+    void partition(String... side) {
+        isolatedNodes = List.of(side);
+        blockLinks();
+    }
+
+    private void renewPartition() {
+        blockLinks();
+        scheduler.schedule(100 * Scheduler.MILLISECOND, this::renewPartition);
+    }
+
+    private void blockLinks() {
+        for (String inside : isolatedNodes) {
+            for (String outside : nodes.keySet()) {
+                if (!isolatedNodes.contains(outside)) {
+                    network.blockLink(inside, outside, 150 * Scheduler.MILLISECOND);
+                    network.blockLink(outside, inside, 150 * Scheduler.MILLISECOND);
+                }
+            }
+        }
+    }
+
+    void runForMillis(long durationMillis) {
+        scheduler.runFor(durationMillis * Scheduler.MILLISECOND);
+    }
+
+    long getNowMillis() {
+        return scheduler.getNowNanos() / Scheduler.MILLISECOND;
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        long deadlineMillis = getNowMillis() + 90_000;
+        while (!condition.getAsBoolean()) {
+            if (getNowMillis() > deadlineMillis) {
+                String node = nodes.keySet().stream()
+                        .filter(name -> getNode(name).isRunning())
+                        .findFirst()
+                        .orElseThrow();
+                throw new AssertionError("timed out waiting until " + description + "; status: " + getStatus(node));
+            }
+            runForMillis(200);
+        }
+    }
+
+    Response await(CompletableFuture<Response> response) {
+        assertThat(scheduler.runUntil(response::isDone, 120 * Scheduler.SECOND))
+                .as("the node responds")
+                .isTrue();
+        return response.join();
+    }
+
+    /** Sends one request on a new connection. A closed connection yields OUTCOME_UNKNOWN. */
+    CompletableFuture<Response> send(String node, Request.Builder request) {
+        CompletableFuture<Response> result = new CompletableFuture<>();
+        Request message = request.setId(1).build();
+        client.execute(() -> {
+            Transport.Connection connection =
+                    client.connect(SimulatedNetwork.getAddress(node), new ResponseListener(result));
+            connection.send(Hello.newBuilder()
+                    .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                    .build());
+            connection.send(message);
+            var _ = result.thenRun(() -> client.execute(connection::close));
+        });
+        return result;
+    }
+
+    private static final class ResponseListener implements Transport.Listener {
+        private final CompletableFuture<Response> result;
+        private boolean greeted;
+
+        ResponseListener(CompletableFuture<Response> result) {
+            this.result = result;
+        }
+
+        @Override
+        public void onFrame(ByteBuffer frame) {
+            try {
+                if (greeted) {
+                    result.complete(Response.parseFrom(frame));
+                }
+                greeted = true;
+            } catch (InvalidProtocolBufferException e) {
+                result.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            result.complete(Response.newBuilder()
+                    .setFailure(Failure.newBuilder()
+                            .setCode(FailureCode.OUTCOME_UNKNOWN)
+                            .setMessage(reason))
+                    .build());
+        }
+    }
+
+    CompletableFuture<Response> sendAdmin(String node, AdminRequest.Builder request) {
+        if (request.getTimeoutMillis() == 0) {
+            request.setTimeoutMillis(30_000);
+        }
+        return send(node, Request.newBuilder().setAdmin(request));
+    }
+
+    CompletableFuture<Response> sendInit(String node, long clusterId, List<String> endpointNodes) {
+        InitRequest.Builder init = InitRequest.newBuilder().setClusterId(clusterId);
+        endpointNodes.forEach(name -> init.addEndpoints(SimulatedNetwork.getAddress(name)));
+        return sendAdmin(node, AdminRequest.newBuilder().setInit(init));
+    }
+
+    /** Runs a request that must succeed. */
+    AdminResponse run(String node, AdminRequest.Builder request) {
+        return requireSuccess(await(sendAdmin(node, request))).getAdmin();
+    }
+
+    /** Runs a request that must fail with {@code expectedCode}, and returns the message. */
+    String runExpectingFailure(String node, AdminRequest.Builder request, FailureCode expectedCode) {
+        Response response = await(sendAdmin(node, request));
+        assertThat(response.getFailure().getCode()).as("%s", response).isEqualTo(expectedCode);
+        return response.getFailure().getMessage();
+    }
+
+    static Response requireSuccess(Response response) {
+        assertThat(response.hasFailure()).as("%s", response).isFalse();
+        return response;
+    }
+
+    ClusterStatus getStatus(String node) {
+        return run(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+                .getStatus();
+    }
+
+    NamespaceStatus getStatus(String node, String namespace) {
+        return run(
+                        node,
+                        AdminRequest.newBuilder()
+                                .setStatus(StatusRequest.newBuilder().setNamespace(namespace)))
+                .getStatus()
+                .getNamespaces(0);
+    }
+
+    /** Waits until all nodes agree on {@code namespaces}, and every group serves with normal members only. */
+    void waitUntilHealthy(String... namespaces) {
+        runForMillis(500);
+        waitUntil(
+                "all groups are healthy",
+                () -> nodes.keySet().stream()
+                        .filter(name -> getNode(name).isRunning())
+                        .map(this::getStatus)
+                        .allMatch(status -> isHealthy(status, namespaces)));
+    }
+
+    private static boolean isHealthy(ClusterStatus status, String... namespaces) {
+        return status.getNamespacesList().stream()
+                        .map(NamespaceStatus::getName)
+                        .toList()
+                        .equals(List.of(namespaces))
+                && status.getNodesList().stream().allMatch(node -> node.getStaleGroupIdsCount() == 0)
+                && Stream.concat(Stream.of(status.getCatalog()), status.getNamespacesList().stream())
+                        .allMatch(group -> group.getServing()
+                                && group.getMembersList().stream()
+                                        .allMatch(member -> member.getStatus().equals("normal")));
+    }
+
+    Response resolve(String node, String namespace) {
+        return await(send(
+                node,
+                Request.newBuilder().setResolve(ResolveRequest.newBuilder().setNamespace(namespace))));
+    }
+
+    /** Offers a request to each of {@code candidates}, and returns the first definite answer or the last failure. */
+    Response offer(long groupId, List<String> candidates, Request.Builder request) {
+        Response response = Response.getDefaultInstance();
+        for (String node : candidates) {
+            response = await(send(node, request.setGroupId(groupId)));
+            if (!response.hasFailure() || response.getFailure().getCode() == FailureCode.FENCED) {
+                break;
+            }
+        }
+        return response;
+    }
+
+    /** Repeats a request until the group answers it. */
+    Response callGroup(long groupId, Request.Builder request) {
+        Response[] response = new Response[1];
+        waitUntil("group " + groupId + " answers", () -> {
+            response[0] = offer(groupId, getNodeNames(), request);
+            return !response[0].hasFailure() || response[0].getFailure().getCode() == FailureCode.FENCED;
+        });
+        return response[0];
+    }
+
+    long put(long groupId, String key, String value) {
+        return callGroup(groupId, Requests.put(key, value)).getWrite().getRevision();
+    }
+
+    List<String> getValues(long groupId, String key) {
+        return callGroup(groupId, Requests.get(key)).getRange().getKeyValuesList().stream()
+                .map(keyValue -> keyValue.getValue().toStringUtf8())
+                .toList();
+    }
+
+    /** Opens a session, campaigns with it, and returns the token of the election's grant, or 0. */
+    long campaign(long groupId, long ttlMillis) {
+        SessionInfo session = callGroup(
+                        groupId,
+                        Requests.write(Command.newBuilder()
+                                .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis))))
+                .getWrite()
+                .getSession();
+        CampaignRequest.Builder campaign = CampaignRequest.newBuilder()
+                .setElection(Requests.ELECTION)
+                .setSession(SessionRef.newBuilder().setSessionId(session.getSessionId()));
+        return callGroup(groupId, Requests.write(Command.newBuilder().setCampaign(campaign)))
+                .getWrite()
+                .getLeader()
+                .getToken();
+    }
+}
