@@ -1,12 +1,9 @@
 package io.viewstamp.testkit.proxy;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -15,8 +12,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.viewstamp.protocol.Hello;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,9 +29,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and closing needs no confirmation.
 final class Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
-    private static final long PROBE_INTERVAL_MILLIS = 10;
+    private static final long PROBE_INTERVAL_MILLIS = 50;
     private static final int PROBE_TIMEOUT_MILLIS = 1000;
-    private static final int MAX_HELLO_BYTES = 4096;
 
     private final ProxyCommand.Listen settings;
     private final LinkTable links;
@@ -128,7 +122,7 @@ final class Listener {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(new SourceDetector());
+                        channel.pipeline().addLast(new PendingConnection(Listener.this, settings, links));
                     }
                 })
                 .bind(InetAddress.getLoopbackAddress(), settings.port());
@@ -149,47 +143,6 @@ final class Listener {
         if (serverChannel != null) {
             serverChannel.close();
             serverChannel = null;
-        }
-    }
-
-    /** Inspects the Hello frame without consuming it, then hands the channel to a {@link ProxyConnection}. */
-    private final class SourceDetector extends ByteToMessageDecoder {
-        @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-            String source = findSource(input);
-            if (source == null || !context.channel().isActive()) {
-                return;
-            }
-            String node = settings.node();
-            new ProxyConnection(
-                            Listener.this, context.channel(), links.getLink(source, node), links.getLink(node, source))
-                    .start();
-            context.pipeline().remove(this);
-        }
-
-        /** Returns null while the frame is incomplete. Anything other than a peer's Hello counts as a client. */
-        private @Nullable String findSource(ByteBuf input) {
-            if (input.readableBytes() < Integer.BYTES) {
-                return null;
-            }
-            long lengthBytes = input.getUnsignedInt(input.readerIndex());
-            if (lengthBytes > MAX_HELLO_BYTES) {
-                return settings.clientLabel();
-            }
-            if (input.readableBytes() < Integer.BYTES + lengthBytes) {
-                return null;
-            }
-            try {
-                Hello hello = Hello.parseFrom(input.nioBuffer(input.readerIndex() + Integer.BYTES, (int) lengthBytes));
-                return hello.hasPeer() ? hello.getPeer().getNodeName() : settings.clientLabel();
-            } catch (InvalidProtocolBufferException e) {
-                return settings.clientLabel();
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
         }
     }
 }

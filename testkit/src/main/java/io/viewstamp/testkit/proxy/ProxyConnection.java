@@ -18,7 +18,6 @@ final class ProxyConnection {
     private final Pipe forward;
     private final Pipe reverse;
     private final Runnable faultListener;
-    private boolean connectStarted;
 
     ProxyConnection(Listener listener, Channel frontend, Link forwardLink, Link reverseLink) {
         this.listener = listener;
@@ -40,26 +39,24 @@ final class ProxyConnection {
         frontend.closeFuture().addListener(_ -> frontend.eventLoop().execute(this::handleFrontendClose));
         backend.closeFuture().addListener(_ -> frontend.eventLoop().execute(this::handleBackendClose));
         applyFaults();
+        if (backend.isOpen()) {
+            // A failed connect closes the channel.
+            backend.connect(listener.getBackendAddress()).addListener(_ -> forward.deliver());
+        }
     }
 
     private void applyFaults() {
-        LinkFault.Mode forwardMode = forwardLink.getFault().mode();
-        if (forwardMode == LinkFault.Mode.RESET || reverseLink.getFault().mode() == LinkFault.Mode.RESET) {
+        if (forwardLink.getFault().mode() == LinkFault.Mode.RESET
+                || reverseLink.getFault().mode() == LinkFault.Mode.RESET) {
             resetChannel(frontend);
             resetChannel(backend);
-        } else if (forwardMode == LinkFault.Mode.FORWARD && !connectStarted) {
-            connectStarted = true;
-            // A failed connect closes the channel.
-            backend.connect(listener.getBackendAddress()).addListener(_ -> forward.deliver());
         }
         forward.deliver();
         reverse.deliver();
     }
 
     private void handleFrontendClose() {
-        if (!connectStarted) {
-            backend.close();
-        }
+
         forward.endStream();
         reverse.deliver();
         removeListenersIfClosed();
