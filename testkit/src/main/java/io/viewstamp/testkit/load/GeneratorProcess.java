@@ -33,6 +33,7 @@ public final class GeneratorProcess {
         // The history is outside the heap, so little survives and the throughput collector's pauses are short.
         List<String> jvmOptions = new ArrayList<>(List.of(
                 "-XX:+UseParallelGC",
+                "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + (settings.loopsPerProcess() + 2),
                 "-XX:InitialTenuringThreshold=2",
                 "-XX:MaxTenuringThreshold=2",

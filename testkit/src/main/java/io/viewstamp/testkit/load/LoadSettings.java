@@ -26,8 +26,8 @@ public record LoadSettings(
 
     /** Chooses process and thread counts for generators that share all cores with a Viewstamp cluster. */
     public static LoadSettings create(Workload workload, List<String> endpoints, long seed) {
-        int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3), (int)
-                Math.ceil(workload.opsPerSecond() / 10_000));
+        int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), (int)
+                Math.ceil(workload.opsPerSecond() / 7500));
         return new LoadSettings(workload, "viewstamp", endpoints, seed, "bench-", 1, 1, "", List.of())
                 .withCores("", loopCount);
     }
