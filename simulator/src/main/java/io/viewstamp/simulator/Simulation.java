@@ -13,12 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run, determined by its seed. It sets up a cluster and injects faults under load. Then it requires progress, first
- * without faults and then with one node disabled, and finally checks the clients' history.
+ * without faults and then with one node disabled or declared lost, and finally checks the clients' history.
  */
 public final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
@@ -86,12 +85,15 @@ public final class Simulation {
         scheduler.runFor(faults.stop());
 
         workload.resetProgress();
-        awaitProgress(
-                "recovery",
-                () -> Stream.concat(workload.listMissingProgress().stream(), workload.listMissingReplicas().stream())
-                        .toList());
+        awaitProgress("recovery", workload::listMissingRecovery);
         // No fault is pending and every member has recovered, so each group has a majority without any one node.
-        faults.disableOneNode(3 * PROGRESS_TIMEOUT_NANOS);
+        long outageNanos = 3 * PROGRESS_TIMEOUT_NANOS;
+        String lostNode = Randomness.drawPercent(random, 25) ? faults.destroyOneNode(outageNanos) : null;
+        if (lostNode == null) {
+            faults.disableOneNode(outageNanos);
+        } else {
+            workload.declareLost(lostNode);
+        }
         workload.resetProgress();
         awaitProgress("one node disabled", workload::listMissingProgress);
         workload.startFinalReads();

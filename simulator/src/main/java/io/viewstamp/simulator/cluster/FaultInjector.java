@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults at random times, and right after protocol transitions, where the rare interleavings are. Each run
@@ -107,6 +108,27 @@ public final class FaultInjector {
         Fault fault =
                 drawElement(random, List.of(Fault.KILL, Fault.REBOOT, Fault.PAUSE, Fault.ISOLATION, Fault.DISK_STALL));
         injectFault(fault, machine, durationNanos);
+    }
+
+    /**
+     * Destroys one node for {@code durationNanos} and reboots some others, whose groups then wait for an operator to
+     * declare the loss. Returns the node's name, or null if the loss would exceed f.
+     */
+    public @Nullable String destroyOneNode(long durationNanos) {
+        Machine lost = drawElement(random, cluster.getMachines());
+        if (!lost.isRunning() || !cluster.getMonitor().getLossBudget().tryAddLoss(lost.getName(), groupsMayShrink)) {
+            return null;
+        }
+        scheduler.incrementCounter("fault.NODE_DESTRUCTION");
+        lost.stop(true, durationNanos);
+        lost.getDisk().wipe();
+        for (Machine machine : drawElements(
+                random,
+                cluster.getMachines(),
+                random.nextInt(cluster.getMachines().size() + 1))) {
+            injectFault(Fault.REBOOT, machine, drawMillisAsNanos(random, 20, 2000));
+        }
+        return lost.getName();
     }
 
     private void scheduleNextFault(int phase) {

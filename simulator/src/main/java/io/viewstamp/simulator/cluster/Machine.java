@@ -34,6 +34,7 @@ final class Machine {
         this.options = options;
         this.random = random;
         disk = new SimulatedDisk(random.split());
+        disk.setCheckpointListener(cluster.getMonitor()::checkCheckpoint);
     }
 
     String getName() {

@@ -23,6 +23,7 @@ public final class ReplicaMonitor {
 
     private final Scheduler scheduler;
     private final Map<Long, Group> groups = new TreeMap<>();
+    private final Map<String, byte[]> checkpointsByPosition = new HashMap<>();
     private final LossBudget lossBudget = new LossBudget();
     private Consumer<String> onTransition = _ -> {};
     private Consumer<String> onCommit = _ -> {};
@@ -115,6 +116,19 @@ public final class ReplicaMonitor {
             onCommit.accept(node);
         } else if (!Arrays.equals(expected, command)) {
             reportViolation(node + " executed a different command at opNumber=" + opNumber + " of group " + groupId);
+        }
+    }
+
+    /** The state machine is deterministic, so checkpoints of one group and op-number are identical. */
+    void checkCheckpoint(String fileName, byte[] content) {
+        String position = fileName.substring(0, fileName.lastIndexOf('-'));
+        byte[] expected = checkpointsByPosition.putIfAbsent(position, content);
+        if (expected != null) {
+            scheduler.incrementCounter("node.checkpoints_compared");
+            if (!Arrays.equals(expected, content)) {
+                reportViolation(
+                        "two replicas differ at byte " + Arrays.mismatch(expected, content) + " of " + position);
+            }
         }
     }
 

@@ -48,12 +48,12 @@ public final class Mount implements DataDirectory, WatermarkStore {
 
     @Override
     public DataFile openForReading(String name) throws IOException {
-        return new OpenFile(getDisk().getFile(name));
+        return new OpenFile(name, getDisk().getFile(name));
     }
 
     @Override
     public DataFile openForWriting(String name) throws IOException {
-        return new OpenFile(getDisk().getOrCreateFile(name));
+        return new OpenFile(name, getDisk().getOrCreateFile(name));
     }
 
     @Override
@@ -114,9 +114,11 @@ public final class Mount implements DataDirectory, WatermarkStore {
     }
 
     private final class OpenFile implements DataFile {
+        private final String name;
         private final Inode inode;
 
-        OpenFile(Inode inode) {
+        OpenFile(String name, Inode inode) {
+            this.name = name;
             this.inode = inode;
         }
 
@@ -150,7 +152,7 @@ public final class Mount implements DataDirectory, WatermarkStore {
                 inode.failSync();
                 throw e;
             }
-            inode.sync();
+            disk.syncFile(name, inode);
         }
 
         @Override

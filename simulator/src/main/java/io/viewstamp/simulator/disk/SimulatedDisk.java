@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class SimulatedDisk {
     private long crashOperation = -1;
     private long failingOperation = -1;
     private Runnable onCrash = () -> {};
+    private BiConsumer<String, byte[]> checkpointListener = (_, _) -> {};
 
     /** A copy of the data directory. */
     public static final class Backup {
@@ -76,6 +78,11 @@ public final class SimulatedDisk {
     public void cancelScheduledFaults() {
         crashOperation = -1;
         failingOperation = -1;
+    }
+
+    /** Sets the listener that receives the name and content of each checkpoint file when it is synced. */
+    public void setCheckpointListener(BiConsumer<String, byte[]> listener) {
+        checkpointListener = listener;
     }
 
     /** While the disk is full, a write that extends a file fails. */
@@ -185,6 +192,15 @@ public final class SimulatedDisk {
     void syncDirectory() {
         unsyncedChanges.forEach(change -> change.accept(durableFiles));
         unsyncedChanges.clear();
+    }
+
+    void syncFile(String name, Inode inode) {
+        inode.sync();
+        if (name.startsWith("checkpoint-")) {
+            byte[] content = new byte[inode.getSizeBytes()];
+            inode.read(0, content, 0, content.length);
+            checkpointListener.accept(name, content);
+        }
     }
 
     void addDamagedFile(String name) {

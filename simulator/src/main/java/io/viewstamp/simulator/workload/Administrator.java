@@ -10,6 +10,7 @@ import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.MoveNamespaceRequest;
 import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.NodeName;
+import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
@@ -28,6 +29,7 @@ final class Administrator {
     private final List<Command> enabledCommands;
     private final Map<String, Long> groupIdsByNamespace = new TreeMap<>();
     private final Map<String, Integer> replicaCountsByNamespace = new TreeMap<>();
+    private final long maxIntervalMillis;
     private boolean initialized;
     private boolean active;
 
@@ -43,6 +45,7 @@ final class Administrator {
     Administrator(ClientProcess process, List<String> nodes) {
         this.process = process;
         this.nodes = nodes;
+        maxIntervalMillis = process.random.nextLong(500, 4000);
         enabledCommands = drawElements(
                 process.random, List.of(Command.values()), process.random.nextInt(1, Command.values().length + 1));
     }
@@ -79,6 +82,13 @@ final class Administrator {
         });
     }
 
+    /** Repeats the declaration, as an operator would, because it reaches only the members that are up. */
+    void declareLost(String node) {
+        sendCountedRequest(AdminRequest.newBuilder()
+                .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node).setLost(true)));
+        process.scheduleTask(1000, 4000, () -> declareLost(node));
+    }
+
     int drawReplicaCount() {
         return nodes.size() >= 5 && process.random.nextBoolean() ? 5 : 3;
     }
@@ -90,19 +100,30 @@ final class Administrator {
 
     void stop() {
         active = false;
+        if (isRecreationEnabled()) {
+            keepTransientNamespace();
+        }
+    }
+
+    /** An interrupted or delayed deletion may free the name at any time. */
+    private void keepTransientNamespace() {
+        process.ignoreOutcome(sendRequest(createNamespaceRequest(TRANSIENT_NAMESPACE, 3)));
+        process.scheduleTask(500, 1000, this::keepTransientNamespace);
     }
 
     private void sendRandomCommand() {
         if (active) {
-            Command command = drawElement(process.random, enabledCommands);
-            AdminRequest.Builder request = createRequest(command);
-            String counter = "admin." + request.getBodyCase() + ".";
-            process.onCompletion(
-                    sendRequest(request),
-                    _ -> process.scheduler.incrementCounter(counter + "OK"),
-                    error -> process.scheduler.incrementCounter(counter + error.getCode()));
-            process.scheduleTask(300, 3000, this::sendRandomCommand);
+            sendCountedRequest(createRequest(drawElement(process.random, enabledCommands)));
+            process.scheduleTask(maxIntervalMillis / 10, maxIntervalMillis, this::sendRandomCommand);
         }
+    }
+
+    private void sendCountedRequest(AdminRequest.Builder request) {
+        String counter = "admin." + request.getBodyCase() + ".";
+        process.onCompletion(
+                sendRequest(request),
+                _ -> process.scheduler.incrementCounter(counter + "OK"),
+                error -> process.scheduler.incrementCounter(counter + error.getCode()));
     }
 
     private AdminRequest.Builder createRequest(Command command) {

@@ -67,7 +67,7 @@ final class Worker {
     /** Sends a put to every namespace in which none has succeeded since {@code startNanos}. */
     void probeNamespaces(long startNanos) {
         for (Actors each : actors) {
-            if (!each.isTransient() && !each.keys.hasWrittenSince(startNanos)) {
+            if (!each.keys.hasWrittenSince(startNanos)) {
                 each.keys.putKey();
             }
         }
@@ -85,6 +85,14 @@ final class Worker {
             }
         }
         return missing;
+    }
+
+    /** Describes the same for the transient namespace, whose creation needs the catalog and enough nodes. */
+    List<String> listMissingTransientProgress(long startNanos) {
+        return actors.stream()
+                .filter(each -> each.isTransient() && !each.keys.hasWrittenSince(startNanos))
+                .map(each -> "a write of " + name + " in " + each.namespace)
+                .toList();
     }
 
     void sampleLeadership() {

@@ -162,13 +162,17 @@ public final class Workload {
         administrator.createNamespace(FINAL_NAMESPACE, 3);
     }
 
+    public void declareLost(String node) {
+        administrator.declareLost(node);
+    }
+
     /** From now on, only later writes, events and grants count as progress. */
     public void resetProgress() {
         progressStartNanos = scheduler.getNowNanos();
     }
 
     public List<String> listMissingProgress() {
-        List<String> missing = new ArrayList<>(listMissingCreations(List.of(FINAL_NAMESPACE)));
+        List<String> missing = new ArrayList<>();
         workers.forEach(worker -> missing.addAll(worker.listMissingProgress(progressStartNanos)));
         List<String> elections = new ArrayList<>(List.of(SessionActor.ELECTION));
         for (int shard = 0; shard < SessionActor.SHARD_COUNT; shard++) {
@@ -183,10 +187,15 @@ public final class Workload {
         return missing;
     }
 
-    public List<String> listMissingReplicas() {
-        return administrator.getGroupIdsByNamespace().values().stream()
-                .flatMap(groupId -> cluster.getMonitor().listUnrecoveredMembers(groupId).stream())
-                .toList();
+    /** Adds what needs a cluster without faults: namespace creation, and the recovery of every member. */
+    public List<String> listMissingRecovery() {
+        List<String> missing = listMissingProgress();
+        missing.addAll(listMissingCreations(List.of(FINAL_NAMESPACE)));
+        workers.forEach(worker -> missing.addAll(worker.listMissingTransientProgress(progressStartNanos)));
+        for (long groupId : administrator.getGroupIdsByNamespace().values()) {
+            missing.addAll(cluster.getMonitor().listUnrecoveredMembers(groupId));
+        }
+        return missing;
     }
 
     /** Ends the workers, and reads every key through a new client, which exposes a lost write. */

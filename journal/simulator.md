@@ -1,0 +1,28 @@
+# The deterministic simulator
+
+## Problem
+
+The rare failures of this system need several faults within milliseconds, across the protocol, the disk and the
+management layer. Real processes reach few such interleavings, and cannot repeat one.
+
+## Choices
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What runs | Replicas alone, or whole nodes and clients | Whole nodes and clients, behind the runtime interfaces. A seed costs more, but covers routing, gossip, the catalog and the WAL. |
+| Network | Independent messages, or TCP | TCP: ordered connections that stall, reset, and deliver a dead process's data late. Duplicates and reordering arise from reconnection, as in production. |
+| Disk timing | Suspend inside a system call, or delay whole tasks | Delay whole tasks, which needs no threads. A crash inside a task is an `Error` thrown by the n-th file operation. |
+| When faults occur | Uniformly, or at transitions | Both. Each seed enables a random subset of faults, and some follow a protocol event, a commit or another fault within milliseconds. |
+| Bound on losses | One node at a time, or per configuration | Per configuration, retired ones included, so that two members of five can lose state. |
+| Liveness | After all faults, or under one that stays | Both in turn. In a quarter of the seeds the second phase destroys a node, reboots others and declares the loss. |
+
+Besides the clients' history, a run checks that replicas execute the same command at each op-number, agree on each
+epoch's members and write identical checkpoints, and that no unchecked exception is thrown or logged.
+
+## What failed
+
+- The first 4,600 seeds all passed, which said little. Inserted defects showed that acknowledging before the sync was
+  found once in 1,000 seeds, and missing crash vectors never. Request bursts, faults at commits, follow-up faults and
+  stalled single connections were added for that reason.
+- The loss bound first counted a wiped node as recovered once it was normal. If its log ends with a reconfiguration, it
+  must recover again in the next epoch. A second wipe then exceeded f, and the group was right to refuse service.
