@@ -25,6 +25,11 @@
       <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-testkit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

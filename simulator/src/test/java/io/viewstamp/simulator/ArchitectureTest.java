@@ -1,0 +1,83 @@
+package io.viewstamp.simulator;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The dependency directions of ARCHITECTURE.md. This module is the only one that sees all others. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.viewstamp");
+
+    private static String[] toPackagePatterns(String names) {
+        return Stream.of(names.split(" ", -1))
+                .map(name -> "io.viewstamp." + name + "..")
+                .toArray(String[]::new);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "protocol, protocol",
+        "client, client protocol",
+        "replication, replication",
+        "statemachine, statemachine protocol",
+        "management, management",
+        "storage, storage",
+        "server, server protocol replication statemachine management storage",
+        "server.transport, server protocol replication",
+        "server.hosting, server protocol replication statemachine storage",
+    })
+    void dependsOnlyOnTheAllowedModules(String module, String allowedModules) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackagePatterns(module))
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.viewstamp..")
+                        .and(resideOutsideOfPackages(toPackagePatterns(allowedModules))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void protocolCoresOpenNoFileOrSocket() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackagePatterns("replication statemachine management server.control"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void simulatedCodeUsesOnlyInjectedClocksThreadsAndRandomSources() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackagePatterns(
+                        "replication statemachine management storage server.control server.hosting server.transport"
+                                + " client.core"))
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(Math.class, "random")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class)
+                .check(CLASSES);
+    }
+}
