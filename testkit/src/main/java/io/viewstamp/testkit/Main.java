@@ -3,6 +3,7 @@ package io.viewstamp.testkit;
 import io.viewstamp.cli.command.Durations;
 import io.viewstamp.cli.command.Parsers;
 import io.viewstamp.testkit.bench.BenchCommand;
+import io.viewstamp.testkit.scenario.ScenarioCommand;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -13,7 +14,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "viewstamp-test",
         description = "Benchmarks and checks Viewstamp. For the simulator, see 'viewstamp-test simulate --help'.",
-        subcommands = {BenchCommand.class, CheckHistoryCommand.class},
+        subcommands = {BenchCommand.class, ScenarioCommand.class, CheckHistoryCommand.class},
         footer = "%nExit codes: 0 no violation; 1 a violation; 2 invalid input; 3 the run could not complete.")
 public final class Main {
     private static final int EXIT_INVALID_INPUT = 2;

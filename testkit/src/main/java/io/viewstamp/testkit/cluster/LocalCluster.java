@@ -135,6 +135,10 @@ public final class LocalCluster implements AutoCloseable {
         return getClient().getAdmin();
     }
 
+    public boolean isProxied() {
+        return options.proxied;
+    }
+
     public FaultProxy getProxy() {
         if (!options.proxied) {
             throw new IllegalStateException("the cluster was started without setProxied(true)");

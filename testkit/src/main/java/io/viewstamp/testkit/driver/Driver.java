@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** One system under test. */
 public interface Driver {
@@ -20,8 +21,9 @@ public interface Driver {
 
     DriverAdmin openAdmin(List<String> endpoints);
 
-    /** Creates one worker's client, with its own connections. */
-    DriverClient openClient(List<String> endpoints, EventLoop loop, Duration timeout);
+    /** Creates one worker's client, with its own connections. It dials the translation of an address, if any. */
+    DriverClient openClient(
+            List<String> endpoints, Map<String, String> addressTranslations, EventLoop loop, Duration timeout);
 
     /**
      * The servers to start.

@@ -43,10 +43,12 @@ final class ViewstampDriver implements Driver {
     }
 
     @Override
-    public DriverClient openClient(List<String> endpoints, EventLoop loop, Duration timeout) {
+    public DriverClient openClient(
+            List<String> endpoints, Map<String, String> addressTranslations, EventLoop loop, Duration timeout) {
         return new ViewstampDriverClient(ViewstampClient.builder()
                 .endpoints(endpoints)
                 .timeout(timeout)
+                .addressTranslator(address -> addressTranslations.getOrDefault(address, address))
                 .eventLoopGroup(loop)
                 .directExecutor()
                 .build());

@@ -3,11 +3,13 @@ package io.viewstamp.testkit.load;
 import io.viewstamp.testkit.workload.LoadPlan;
 import io.viewstamp.testkit.workload.Workload;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Everything that a {@link LoadRun} and its generator processes need.
  *
  * @param jvmOptions extra options of the generator processes, in which {@code {generator}} is replaced by a name
+ * @param addressTranslations the address that clients dial instead of an advertised one, to bypass a proxy
  * @param cpuList the cores of the generator processes in taskset syntax; empty for no pinning
  */
 public record LoadSettings(
@@ -19,7 +21,8 @@ public record LoadSettings(
         int processCount,
         int loopsPerProcess,
         String cpuList,
-        List<String> jvmOptions) {
+        List<String> jvmOptions,
+        Map<String, String> addressTranslations) {
 
     /** Leaves room below a limit of 20,000 file descriptors per process. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 12_000;
@@ -28,7 +31,7 @@ public record LoadSettings(
     public static LoadSettings create(Workload workload, List<String> endpoints, long seed) {
         int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), (int)
                 Math.ceil(workload.opsPerSecond() / 7500));
-        return new LoadSettings(workload, "viewstamp", endpoints, seed, "bench-", 1, 1, "", List.of())
+        return new LoadSettings(workload, "viewstamp", endpoints, seed, "bench-", 1, 1, "", List.of(), Map.of())
                 .withCores("", loopCount);
     }
 
@@ -42,17 +45,58 @@ public record LoadSettings(
                 Math.max(workload.shardCount() > 0 ? 2 : 1, Math.ceilDiv(connectionCount, MAX_CONNECTIONS_PER_PROCESS));
         int loops = Math.max(1, Math.min(loopCount, workload.workerCount()) / processes);
         return new LoadSettings(
-                workload, system, endpoints, seed, namespacePrefix, processes, loops, cores, jvmOptions);
+                workload,
+                system,
+                endpoints,
+                seed,
+                namespacePrefix,
+                processes,
+                loops,
+                cores,
+                jvmOptions,
+                addressTranslations);
     }
 
     public LoadSettings withTarget(String targetSystem, String prefix) {
         return new LoadSettings(
-                workload, targetSystem, endpoints, seed, prefix, processCount, loopsPerProcess, cpuList, jvmOptions);
+                workload,
+                targetSystem,
+                endpoints,
+                seed,
+                prefix,
+                processCount,
+                loopsPerProcess,
+                cpuList,
+                jvmOptions,
+                addressTranslations);
     }
 
     public LoadSettings withJvmOptions(List<String> options) {
         return new LoadSettings(
-                workload, system, endpoints, seed, namespacePrefix, processCount, loopsPerProcess, cpuList, options);
+                workload,
+                system,
+                endpoints,
+                seed,
+                namespacePrefix,
+                processCount,
+                loopsPerProcess,
+                cpuList,
+                options,
+                addressTranslations);
+    }
+
+    public LoadSettings withAddressTranslations(Map<String, String> translations) {
+        return new LoadSettings(
+                workload,
+                system,
+                endpoints,
+                seed,
+                namespacePrefix,
+                processCount,
+                loopsPerProcess,
+                cpuList,
+                jvmOptions,
+                translations);
     }
 
     public LoadPlan createPlan() {

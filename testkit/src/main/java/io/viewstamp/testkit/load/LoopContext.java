@@ -61,7 +61,11 @@ final class LoopContext {
     }
 
     DriverClient openClient() {
-        return driver.openClient(settings.endpoints(), loop, Duration.ofMillis(workload.timeoutMillis()));
+        return driver.openClient(
+                settings.endpoints(),
+                settings.addressTranslations(),
+                loop,
+                Duration.ofMillis(workload.timeoutMillis()));
     }
 
     /** Returns an id that no other write of the run has. */

@@ -1,0 +1,79 @@
+package io.viewstamp.testkit.scenario;
+
+import io.viewstamp.testkit.bench.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code viewstamp-test scenario}. */
+@Command(name = "scenario", description = "Injects faults into a cluster under load and checks every answer.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ScenarioCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(
+            paramLabel = "NAME",
+            description = "mass-view-change, recovery-under-load, split-heal, rebalance, catalog-down or node-faults.")
+    private String name;
+
+    @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
+    private long seed = 1;
+
+    @Option(names = "--small", description = "Runs a form that fits 2 cores, and enforces no time limits.")
+    private boolean small;
+
+    @Option(
+            names = "--output-directory",
+            paramLabel = "DIR",
+            description = "Keeps the node logs here, and the history if it has a violation.")
+    private @Nullable Path outputDirectory;
+
+    @Option(names = "--json", description = "Prints the result as one JSON object.")
+    private boolean json;
+
+    private static Map<String, Supplier<Scenario>> listScenarios() {
+        Map<String, Supplier<Scenario>> scenarios = new TreeMap<>();
+        scenarios.put("mass-view-change", MassViewChange::new);
+        scenarios.put("recovery-under-load", RecoveryUnderLoad::new);
+        scenarios.put("split-heal", SplitHeal::new);
+        scenarios.put("rebalance", Rebalance::new);
+        scenarios.put("catalog-down", CatalogDown::new);
+        scenarios.put("node-faults", NodeFaults::new);
+        return scenarios;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Supplier<Scenario> factory = listScenarios().get(name);
+        if (factory == null) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "scenario=" + name + " is not one of " + listScenarios().keySet());
+        }
+        if (outputDirectory != null && Files.exists(outputDirectory.resolve("history"))) {
+            throw new ParameterException(
+                    spec.commandLine(), "--output-directory=" + outputDirectory + " already contains a history");
+        }
+        ScenarioSize size = small ? ScenarioSize.SMALL : ScenarioSize.FULL;
+        Report report = new Report()
+                .addField("scenario", name)
+                .addField("size", size.name().toLowerCase(Locale.ROOT))
+                .addField("seed", seed);
+        long violationCount = new ScenarioRunner(factory.get(), size, seed, outputDirectory, report).runScenario();
+        report.print(spec.commandLine().getOut(), json);
+        return violationCount == 0 ? 0 : 1;
+    }
+}

@@ -1,0 +1,128 @@
+package io.viewstamp.testkit.scenario;
+
+import io.viewstamp.testkit.bench.Report;
+import io.viewstamp.testkit.checker.CheckResult;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.load.LoadRun;
+import io.viewstamp.testkit.load.LoadSettings;
+import io.viewstamp.testkit.load.WindowStatistics;
+import io.viewstamp.testkit.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a cluster and its load, runs a {@link Scenario} on them, and checks the history. */
+final class ScenarioRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(ScenarioRunner.class);
+
+    /** On few cores, the optimizing compiler takes more time than it saves. */
+    private static final List<String> SMALL_JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
+    private final Scenario scenario;
+    private final ScenarioSize size;
+    private final long seed;
+    private final @Nullable Path outputDirectory;
+    private final Report report;
+
+    /** {@code outputDirectory} keeps the node logs, and the history if that has a violation. */
+    ScenarioRunner(Scenario scenario, ScenarioSize size, long seed, @Nullable Path outputDirectory, Report report) {
+        this.scenario = scenario;
+        this.size = size;
+        this.seed = seed;
+        this.outputDirectory = outputDirectory;
+        this.report = report;
+    }
+
+    /** Fills the report and returns the number of violations. Throws if the run could not be set up or checked. */
+    long runScenario() throws IOException, InterruptedException {
+        Workload workload = scenario.adjustWorkload(size.createWorkload(), size);
+        LOG.info("starting {} nodes", workload.nodeCount());
+        try (LocalCluster cluster = LocalCluster.start(createClusterOptions(workload));
+                ClusterObserver observer = new ClusterObserver(cluster);
+                LoadRun load = new LoadRun(createLoadSettings(workload, cluster))) {
+            ScenarioRun run = new ScenarioRun(size, seed, cluster, observer, load, report);
+            load.createNamespaces();
+            scenario.arrangeGroups(run);
+            load.prepareWorkers();
+            load.startLoadWithWarmUp(Duration.ofMillis(Math.round(1000 * workload.warmUpSeconds())));
+            injectFaults(run, workload);
+            return checkHistory(run);
+        }
+    }
+
+    private ClusterOptions createClusterOptions(Workload workload) {
+        ClusterOptions options = new ClusterOptions(workload.nodeCount()).setHeapMegabytes(size.choose(1024, 256));
+        if (size == ScenarioSize.SMALL) {
+            options.addJvmOptions(SMALL_JVM_OPTIONS.toArray(String[]::new));
+        }
+        if (outputDirectory != null) {
+            options.setLogDirectory(outputDirectory);
+        }
+        scenario.configureCluster(options, size);
+        return options;
+    }
+
+    private LoadSettings createLoadSettings(Workload workload, LocalCluster cluster) {
+        LoadSettings settings = LoadSettings.create(workload, cluster.getEndpoints(), seed)
+                .withJvmOptions(size.choose(List.of(), SMALL_JVM_OPTIONS));
+        Map<String, String> directAddresses = cluster.getNodes().stream()
+                .collect(Collectors.toMap(LocalNode::getAddress, LocalNode::getDirectAddress));
+        return scenario.isLoadProxied() ? settings : settings.withAddressTranslations(directAddresses);
+    }
+
+    private void injectFaults(ScenarioRun run, Workload workload) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        try {
+            scenario.injectFaults(run);
+        } catch (RuntimeException e) {
+            LOG.error("the scenario did not complete", e);
+            run.checks.addFailure("the scenario did not complete: " + e);
+            removeFaults(run.cluster);
+        }
+        long endNanos = System.nanoTime();
+        LOG.info("stopping the load");
+        run.load.stopLoad();
+        run.runEvaluations();
+        WindowStatistics window = run.load.measureWindow(startNanos, endNanos, _ -> true);
+        report.addField("workload", workload.name())
+                .addDecimal("measured_s", (endNanos - startNanos) / 1e9)
+                .addWindow(window)
+                .addField("lost_grant_count", window.getLostGrantCount());
+    }
+
+    /** Lets the final reads succeed after a scenario that ended early. */
+    private static void removeFaults(LocalCluster cluster) {
+        if (cluster.isProxied()) {
+            cluster.getProxy().heal();
+        }
+        cluster.getNodes().stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);
+        cluster.startNodes(
+                cluster.getNodes().stream().filter(node -> !node.isRunning()).toList());
+    }
+
+    private long checkHistory(ScenarioRun run) throws IOException, InterruptedException {
+        CheckResult verdict = run.load.finishAndCheck();
+        LOG.info("{}", verdict);
+        if (outputDirectory != null && !verdict.isValid()) {
+            run.load.saveHistory(outputDirectory.resolve("history"));
+        }
+        run.cluster.getUnexpectedExits().forEach(run.checks::addFailure);
+        List<String> failures = run.checks.getFailures();
+        long violationCount = verdict.violationCount() + failures.size();
+        report.addField("expired_session_count", run.load.getExpiredSessionCount())
+                .addField("failed_watch_count", run.load.getFailedWatchCount())
+                .addField("checked_operation_count", verdict.operationCount())
+                .addField("history_violation_count", verdict.violationCount())
+                .addField("failed_checks", failures)
+                .addField("violation_count", violationCount);
+        return violationCount;
+    }
+}
