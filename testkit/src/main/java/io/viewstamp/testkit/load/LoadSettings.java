@@ -25,7 +25,7 @@ public record LoadSettings(
         Map<String, String> addressTranslations) {
 
     /** Leaves room below a limit of 20,000 file descriptors per process. */
-    private static final int MAX_CONNECTIONS_PER_PROCESS = 12_000;
+    private static final int MAX_CONNECTIONS_PER_PROCESS = 19_000;
 
     /** Chooses process and thread counts for generators that share all cores with a Viewstamp cluster. */
     public static LoadSettings create(Workload workload, List<String> endpoints, long seed) {
@@ -37,8 +37,9 @@ public record LoadSettings(
 
     /** Returns a copy with about {@code loopCount} event loops in all, pinned to {@code cores} unless it is empty. */
     public LoadSettings withCores(String cores, int loopCount) {
+        // A client whose primary is slow also connects to the other members.
         int connectionCount = workload.sessionCount() > 0
-                ? workload.sessionCount() + workload.workerCount()
+                ? workload.sessionCount() * 7 / 2 + workload.workerCount()
                 : workload.workerCount() * workload.nodeCount();
         // With two processes, a shard's candidates are not all in one.
         int processes =
