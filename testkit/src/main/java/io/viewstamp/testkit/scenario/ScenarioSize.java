@@ -7,7 +7,10 @@ import io.viewstamp.testkit.workload.Workloads;
 public enum ScenarioSize {
     /** The {@code forlane} workload. Time limits are enforced. */
     FULL,
-    /** Fits 2 cores. Time limits are reported, but only safety and completion are enforced. */
+    /**
+     * The {@code forlane-minimal} workload, which fits 2 cores. Only safety and completion are enforced, and its long
+     * TTL and timeout keep a slow machine from causing failures.
+     */
     SMALL;
 
     public <T> T choose(T fullValue, T smallValue) {
@@ -15,21 +18,6 @@ public enum ScenarioSize {
     }
 
     Workload createWorkload() {
-        if (this == FULL) {
-            return Workloads.loadWorkload("forlane");
-        }
-        // The long TTL and timeout keep a slow machine from causing failures.
-        return Workloads.loadWorkload("forlane-small")
-                .withField("name", "forlane-minimal")
-                .withField("five_member_namespace_count", 3)
-                .withField("data_bytes", 1_000_000)
-                .withField("namespace_count", 12)
-                .withField("shard_count", 24)
-                .withField("worker_count", 20)
-                .withField("session_count", 80)
-                .withField("session_ttl_millis", 30_000)
-                .withField("timeout_millis", 30_000)
-                .withField("ops_per_second", 400)
-                .withField("warm_up_seconds", 2);
+        return Workloads.loadWorkload(choose("forlane", "forlane-minimal"));
     }
 }
