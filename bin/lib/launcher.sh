@@ -69,6 +69,13 @@ lock_build_directory() {
   flock --shared 8
 }
 
+# Holds the exclusive build lock on descriptor 9.
+lock_build_root() {
+  mkdir -p "$build_root"
+  exec 9>"$build_root/build.lock"
+  flock --exclusive 9
+}
+
 build_modules() {
   local module IFS=,
   is_built "$@" && return 0
@@ -99,9 +106,7 @@ require_modules() {
   build_directory=$build_root/${hash:0:12}
   lock_build_directory && is_built "$@" && return 0
 
-  mkdir -p "$build_root"
-  exec 9>"$build_root/build.lock"
-  flock --exclusive 9
+  lock_build_root
   build_modules "$@" >&2 </dev/null
   lock_build_directory
   exec 9>&-
@@ -111,6 +116,38 @@ require_modules() {
 load_class_path() {
   local jars=("$build_directory/$1"/*.jar) IFS=:
   class_path="${jars[*]}"
+}
+
+# create_class_archive DIRECTORY
+create_class_archive() {
+  load_class_path cli
+  local java=(timeout 120 "$JAVA_HOME/bin/java" "@$build_directory/common.options" "@$build_directory/client.options"
+    -cp "$class_path")
+  "${java[@]}" "-XX:DumpLoadedClassList=$1/classes" io.viewstamp.cli.StartupTraining "$1" &&
+    "${java[@]}" -Xshare:dump "-XX:SharedClassListFile=$1/classes" "-XX:SharedArchiveFile=$1/archive" &&
+    mv "$1/archive" "$class_archive"
+}
+
+# Sets class_archive to a class data archive for client commands. The file is empty if the training
+# run failed, because commands work without it.
+require_class_archive() {
+  local jars=("$build_directory/cli"/*.jar) training=$build_directory/training
+  # The JVM accepts an archive only with the same JDK and the same timestamps of the jars.
+  class_archive=$build_directory/client$(stat --printf=-%Y "${jars[0]}" "$JAVA_HOME/lib/modules").jsa
+  [[ ! -e $class_archive && -w $build_directory ]] || return 0
+
+  lock_build_root
+  if [[ ! -e $class_archive ]]; then
+    echo "viewstamp: building the class data archive" >&2
+    rm -rf "$training"
+    mkdir "$training"
+    if ! create_class_archive "$training" >"$build_directory/training.log" 2>&1 </dev/null 9>&-; then
+      echo "viewstamp: commands will start more slowly; see $build_directory/training.log" >&2
+      touch "$class_archive"
+    fi
+    rm -rf "$training"
+  fi
+  exec 9>&-
 }
 
 # exec_java PROFILE MODULE [JVM_OPTION...] MAIN_CLASS [ARGUMENT...]

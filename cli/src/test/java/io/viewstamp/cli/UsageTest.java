@@ -80,6 +80,7 @@ class UsageTest {
                 "restore /nonexistent/backup | does not exist",
                 "dev --nodes 0 | --nodes 0",
                 "server | --name is required",
+                "server --name a,b | ASCII letters",
                 "help unknown | unknown command"
             })
     void invalidInputGivesOneLineThatNamesTheCause(String arguments, String expectedMessage) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /** Ends a command with one line on standard error and an {@link ExitCode}. */
 public final class CommandException extends RuntimeException {
@@ -28,7 +29,7 @@ public final class CommandException extends RuntimeException {
         return switch (error) {
             case NoSuchFileException _ -> "no such file or directory";
             case AccessDeniedException _ -> "permission denied";
-            default -> error.getClass() == IOException.class ? String.valueOf(error.getMessage()) : error.toString();
+            default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
         };
     }
 

@@ -3,6 +3,7 @@ package io.viewstamp.cli.command;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -13,10 +14,7 @@ public record Terminal(InputStream input, PrintStream output, PrintStream error,
     public static Terminal ofProcess() {
         return new Terminal(
                 System.in,
-                new PrintStream(
-                        new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)),
-                        false,
-                        StandardCharsets.UTF_8),
+                new PrintStream(new BufferedOutputStream(new StandardOutput()), false, StandardCharsets.UTF_8),
                 new PrintStream(new FileOutputStream(FileDescriptor.err), true, StandardCharsets.UTF_8),
                 System.getenv());
     }
@@ -26,7 +24,7 @@ public record Terminal(InputStream input, PrintStream output, PrintStream error,
         output.println(line);
     }
 
-    /** Fails if output was lost, for example in a closed pipe or on a full disk. */
+    /** Fails if output was lost, for example on a full disk. */
     public void flush() {
         if (output.checkError()) {
             throw new CommandException(ExitCode.OUTCOME_UNKNOWN, "cannot write to standard output");
@@ -35,5 +33,26 @@ public record Terminal(InputStream input, PrintStream output, PrintStream error,
 
     public void printDiagnostic(String message) {
         error.println("viewstamp: " + Text.escapeControls(message));
+    }
+
+    /** The JVM ignores SIGPIPE. This restores its effect, so that "viewstamp watch | head" ends quietly. */
+    private static final class StandardOutput extends FileOutputStream {
+        private static final int SIGPIPE_EXIT_CODE = 141;
+
+        StandardOutput() {
+            super(FileDescriptor.out);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            try {
+                super.write(bytes, offset, length);
+            } catch (IOException e) {
+                if ("Broken pipe".equals(e.getMessage())) {
+                    System.exit(SIGPIPE_EXIT_CODE);
+                }
+                throw e;
+            }
+        }
     }
 }

@@ -41,7 +41,7 @@ public final class WatchCommand extends KeyCommand {
                     return;
                 }
                 printEvent(event);
-                // checkError() also flushes. A closed pipe is how a reader such as head ends the watch.
+                // checkError() also flushes. The caller reports a failed write.
                 if (getTerminal().output().checkError() || --remainingCount == 0) {
                     exitCode.complete(ExitCode.SUCCESS);
                 }

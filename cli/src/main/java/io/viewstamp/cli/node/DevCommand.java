@@ -9,6 +9,7 @@ import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,8 @@ public final class DevCommand extends BaseCommand {
         List<String> endpoints = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Address(Address.DEFAULT.host(), basePort + index).toString())
                 .toList();
-        try (NodeRunner runner = new NodeRunner()) {
+        // All nodes stop together, so none could take over a primary.
+        try (NodeRunner runner = new NodeRunner(Server::abort)) {
             for (int index = 0; index < nodeCount; index++) {
                 String name = getNodeName(index);
                 runner.startNode(ServerOptions.createBuilder(name, endpoints.get(index), dataDirectory.resolve(name))

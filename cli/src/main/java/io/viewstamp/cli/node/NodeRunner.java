@@ -11,13 +11,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /** Runs nodes in this JVM until SIGTERM or SIGINT arrives, or one of them fails. */
 final class NodeRunner implements AutoCloseable {
+    private final Consumer<Server> stopMethod;
     private final List<Server> servers = new ArrayList<>();
     private final CompletableFuture<Signal> stopRequest = new CompletableFuture<>();
 
-    NodeRunner() {
+    /** stopMethod stops one node, with or without a handover of its primaries. */
+    NodeRunner(Consumer<Server> stopMethod) {
+        this.stopMethod = stopMethod;
         for (Signal signal : List.of(Signal.TERM, Signal.INT)) {
             signal.setHandler(() -> {
                 // A second signal skips the handover of primaries. A crash loses nothing.
@@ -54,7 +58,7 @@ final class NodeRunner implements AutoCloseable {
     @Override
     public void close() {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            servers.forEach(server -> executor.execute(server::close));
+            servers.forEach(server -> executor.execute(() -> stopMethod.accept(server)));
         }
     }
 }

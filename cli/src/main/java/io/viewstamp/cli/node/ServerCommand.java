@@ -5,6 +5,7 @@ import io.viewstamp.cli.command.BaseCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.OptionSources;
+import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -106,7 +107,7 @@ public final class ServerCommand extends BaseCommand {
     @Override
     protected int run() {
         ServerOptions.Builder builder = createBuilder();
-        try (NodeRunner runner = new NodeRunner()) {
+        try (NodeRunner runner = new NodeRunner(Server::close)) {
             runner.startNode(builder);
             runner.waitForStop();
         }
@@ -115,6 +116,10 @@ public final class ServerCommand extends BaseCommand {
 
     private ServerOptions.Builder createBuilder() {
         String nodeName = requireOption("--name", name);
+        if (!nodeName.matches("[A-Za-z0-9][\\w.-]{0,252}")) {
+            throw CommandException.ofUsage("--name \"" + nodeName
+                    + "\" must have 1 to 253 ASCII letters, digits, '.', '_' or '-', and begin with a letter or digit");
+        }
         Address listen = requireOption("--listen", listenAddress);
         ServerOptions.Builder builder = ServerOptions.createBuilder(
                         nodeName, listen.toString(), requireOption("--data-directory", dataDirectory))
