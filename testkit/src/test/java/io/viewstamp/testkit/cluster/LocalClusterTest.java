@@ -61,6 +61,14 @@ class LocalClusterTest {
                 node.getDisk().restoreCopy(copy);
                 node.start();
             });
+            faults.put("corruption", node -> {
+                node.kill();
+                node.getDisk().listFiles().stream()
+                        .filter(file -> file.toFile().length() > 4096)
+                        .forEach(file -> node.getDisk().corruptFile(file, 1024, 8));
+                node.start();
+            });
+            faults.put("new node", _ -> cluster.addNodes(1));
             faults.put("reboot of all nodes", _ -> cluster.rebootNodes(cluster.getNodes()));
 
             Map<String, Long> revisions = new HashMap<>();
