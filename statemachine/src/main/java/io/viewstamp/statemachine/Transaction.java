@@ -87,7 +87,8 @@ final class Transaction {
     private boolean addToPage(byte[] record, RangeRequest request, RangeResponse.Builder response) {
         int count = response.getKeyValuesCount();
         boolean withValue = !request.getKeysOnly();
-        if (count > 0 && (count == request.getLimit() || getResponseBytes(record, withValue) > remainingBytes)) {
+        boolean isFull = !request.getRequireComplete() && getResponseBytes(record, withValue) > remainingBytes;
+        if (count > 0 && (count == request.getLimit() || isFull)) {
             response.setMore(true);
             return false;
         }

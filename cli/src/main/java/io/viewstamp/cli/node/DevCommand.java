@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +30,7 @@ public final class DevCommand extends BaseCommand {
     private static final int DEFAULT_NODE_COUNT = 3;
     private static final int MAX_NODE_COUNT = 100;
     private static final int ZONE_COUNT = 3;
+    private static final int ETCD_PORT_OFFSET = 200;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
 
     @Option(names = "--nodes", paramLabel = "N", description = "Default: as many as in the last run, or 3.")
@@ -44,6 +46,14 @@ public final class DevCommand extends BaseCommand {
             description = "The port of the first node; the others follow it. Default: 7401.")
     int basePort = Address.DEFAULT.port();
 
+    @Option(
+            names = "--etcd-base-port",
+            paramLabel = "PORT",
+            description =
+                    "The first node's port for the etcd API; the others follow it. Default: --base-port plus 200.")
+    @Nullable
+    Integer requestedEtcdBasePort;
+
     @Override
     protected LogLevel getDefaultLogLevel() {
         return LogLevel.WARN;
@@ -52,13 +62,11 @@ public final class DevCommand extends BaseCommand {
     @Override
     protected int run() {
         int nodeCount = chooseNodeCount();
-        if (basePort < 1 || basePort > Address.MAX_PORT - nodeCount + 1) {
-            throw CommandException.ofUsage(
-                    "--base-port " + basePort + " is not between 1 and " + (Address.MAX_PORT - nodeCount + 1));
-        }
-        List<String> endpoints = IntStream.range(0, nodeCount)
-                .mapToObj(index -> new Address(Address.DEFAULT.host(), basePort + index).toString())
-                .toList();
+        List<String> endpoints = Address.formatAll(listAddresses("--base-port", basePort, nodeCount));
+        List<Address> etcdAddresses = listAddresses(
+                "--etcd-base-port",
+                Objects.requireNonNullElse(requestedEtcdBasePort, basePort + ETCD_PORT_OFFSET),
+                nodeCount);
         // All nodes stop together, so none could take over a primary.
         try (NodeRunner runner = new NodeRunner(Server::abort)) {
             for (int index = 0; index < nodeCount; index++) {
@@ -67,13 +75,29 @@ public final class DevCommand extends BaseCommand {
                         .setSeeds(endpoints)
                         .setZone(Character.toString('a' + index % ZONE_COUNT))
                         .setEventLoopCount(1));
+                runner.startEtcdApi(
+                        name,
+                        endpoints.get(index),
+                        List.of(new EtcdListenAddress("", etcdAddresses.get(index))),
+                        "",
+                        1);
             }
             if (runner.runUnlessStopped(() -> prepareCluster(endpoints))) {
-                printInstructions(endpoints);
+                printInstructions(endpoints, etcdAddresses.getFirst());
             }
             runner.waitForStop();
         }
         return ExitCode.SUCCESS;
+    }
+
+    private static List<Address> listAddresses(String optionName, int firstPort, int nodeCount) {
+        int maxFirstPort = Address.MAX_PORT - nodeCount + 1;
+        if (firstPort < 1 || firstPort > maxFirstPort) {
+            throw CommandException.ofUsage(optionName + " " + firstPort + " is not between 1 and " + maxFirstPort);
+        }
+        return IntStream.range(0, nodeCount)
+                .mapToObj(index -> new Address(Address.DEFAULT.host(), firstPort + index))
+                .toList();
     }
 
     private int chooseNodeCount() {
@@ -116,7 +140,7 @@ public final class DevCommand extends BaseCommand {
         }
     }
 
-    private void printInstructions(List<String> endpoints) {
+    private void printInstructions(List<String> endpoints, Address etcdAddress) {
         Terminal terminal = getTerminal();
         terminal.printLine("Viewstamp is ready on " + String.join(",", endpoints) + ", with its data in "
                 + dataDirectory + ". Ctrl-C stops it.");
@@ -126,6 +150,7 @@ public final class DevCommand extends BaseCommand {
         }
         terminal.printLine("  viewstamp put greeting hello");
         terminal.printLine("  viewstamp get greeting");
+        terminal.printLine("  etcdctl --endpoints " + etcdAddress + " get greeting");
         terminal.flush();
     }
 

@@ -3,6 +3,9 @@ package io.viewstamp.cli.node;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.Signal;
+import io.viewstamp.etcd.Authorizer;
+import io.viewstamp.etcd.EtcdOptions;
+import io.viewstamp.etcd.EtcdServer;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.io.IOException;
@@ -17,6 +20,7 @@ import java.util.function.Consumer;
 final class NodeRunner implements AutoCloseable {
     private final Consumer<Server> stopMethod;
     private final List<Server> servers = new ArrayList<>();
+    private final List<EtcdServer> etcdServers = new ArrayList<>();
     private final CompletableFuture<Signal> stopRequest = new CompletableFuture<>();
 
     /** stopMethod stops one node, with or without a handover of its primaries. */
@@ -44,6 +48,23 @@ final class NodeRunner implements AutoCloseable {
         }
     }
 
+    void startEtcdApi(
+            String nodeName, String nodeAddress, List<EtcdListenAddress> addresses, String domain, int eventLoopCount) {
+        try {
+            etcdServers.add(EtcdServer.start(new EtcdOptions(
+                    nodeName,
+                    nodeAddress,
+                    addresses.stream().map(EtcdListenAddress::toListener).toList(),
+                    domain,
+                    eventLoopCount,
+                    Authorizer.ALLOW_ALL)));
+        } catch (IllegalArgumentException e) {
+            throw CommandException.ofUsage("--etcd-listen: " + e.getMessage());
+        } catch (IOException e) {
+            throw new CommandException(ExitCode.NEGATIVE, "cannot start the etcd API: " + CommandException.describe(e));
+        }
+    }
+
     /** Returns true once the task has finished, or false if a stop was requested first. */
     boolean runUnlessStopped(Runnable task) {
         CompletableFuture.anyOf(stopRequest, CompletableFuture.runAsync(task)).join();
@@ -57,6 +78,12 @@ final class NodeRunner implements AutoCloseable {
 
     @Override
     public void close() {
+        // The etcd API stops first, because its last calls need the nodes.
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (EtcdServer server : etcdServers) {
+                executor.execute(server::close);
+            }
+        }
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             servers.forEach(server -> executor.execute(() -> stopMethod.accept(server)));
         }

@@ -84,6 +84,21 @@ public final class ServerCommand extends BaseCommand {
             description = "Threads that run replicas. Default: three quarters of the cores, at most 8.")
     int eventLoopCount = ServerOptions.getDefaultEventLoopCount();
 
+    @Option(
+            names = "--etcd-listen",
+            split = ",",
+            paramLabel = "[NAMESPACE=]HOST:PORT",
+            converter = EtcdListenAddress.Converter.class,
+            description = "Serve the etcd v3 API on these addresses; with NAMESPACE, for that namespace only.")
+    @Nullable
+    List<EtcdListenAddress> etcdAddresses;
+
+    @Option(
+            names = "--etcd-domain",
+            paramLabel = "DOMAIN",
+            description = "An etcd client that connects to the host NAME.DOMAIN uses the namespace NAME.")
+    String etcdDomain = "";
+
     @Option(names = "--insecure", description = "Allow unencrypted, unauthenticated access on a non-loopback address.")
     boolean insecure;
 
@@ -109,6 +124,14 @@ public final class ServerCommand extends BaseCommand {
         ServerOptions.Builder builder = createBuilder();
         try (NodeRunner runner = new NodeRunner(Server::close)) {
             runner.startNode(builder);
+            if (etcdAddresses != null) {
+                runner.startEtcdApi(
+                        requireOption("--name", name),
+                        getLocalAddress().toString(),
+                        etcdAddresses,
+                        etcdDomain,
+                        eventLoopCount);
+            }
             runner.waitForStop();
         }
         return ExitCode.SUCCESS;
@@ -137,24 +160,35 @@ public final class ServerCommand extends BaseCommand {
             throw CommandException.ofUsage(
                     "--event-loops " + eventLoopCount + " is not between 1 and " + ServerOptions.MAX_EVENT_LOOP_COUNT);
         }
-        checkListenAddress(listen);
+        if (checkListenAddress("--listen", listen) && advertisedAddress == null) {
+            throw CommandException.ofUsage("--listen " + listen + " is a wildcard address, so --advertise is required");
+        }
+        if (etcdAddresses != null) {
+            etcdAddresses.forEach(etcd -> checkListenAddress("--etcd-listen", etcd.address()));
+        }
         return builder;
     }
 
-    private void checkListenAddress(Address listen) {
+    /** Returns an address at which this process reaches its own node. */
+    private Address getLocalAddress() {
+        Address listen = requireOption("--listen", listenAddress);
+        return checkListenAddress("--listen", listen) ? new Address(Address.DEFAULT.host(), listen.port()) : listen;
+    }
+
+    /** Returns true for a wildcard address. */
+    private boolean checkListenAddress(String optionName, Address listen) {
         List<InetAddress> resolved;
         try {
             resolved = List.of(InetAddress.getAllByName(listen.host()));
         } catch (UnknownHostException e) {
-            throw CommandException.ofUsage("--listen " + listen + " does not resolve to an IP address");
+            throw CommandException.ofUsage(optionName + " " + listen + " does not resolve to an IP address");
         }
         if (!insecure && !resolved.stream().allMatch(InetAddress::isLoopbackAddress)) {
-            throw CommandException.ofUsage("--listen " + listen + " is not a loopback address, and without TLS anyone"
-                    + " who reaches it has full access; pass --insecure to accept that");
+            throw CommandException.ofUsage(
+                    optionName + " " + listen + " is not a loopback address, and without TLS anyone"
+                            + " who reaches it has full access; pass --insecure to accept that");
         }
-        if (advertisedAddress == null && resolved.stream().anyMatch(InetAddress::isAnyLocalAddress)) {
-            throw CommandException.ofUsage("--listen " + listen + " is a wildcard address, so --advertise is required");
-        }
+        return resolved.stream().anyMatch(InetAddress::isAnyLocalAddress);
     }
 
     private static <T> T requireOption(String optionName, @Nullable T value) {

@@ -20,6 +20,7 @@ public final class ClusterOptions {
     IntFunction<String> cpuListByNodeIndex;
 
     boolean proxied;
+    boolean etcdApi;
     boolean initialize = true;
     Path dataParentDirectory = Path.of("/var/tmp");
 
@@ -75,6 +76,12 @@ public final class ClusterOptions {
     /** Makes the nodes advertise addresses of {@link LocalCluster#getProxy()}. */
     public ClusterOptions setProxied(boolean enabled) {
         proxied = enabled;
+        return this;
+    }
+
+    /** Makes each node serve the etcd API on a port of its own, which no fault of the proxy affects. */
+    public ClusterOptions setEtcdApi(boolean enabled) {
+        etcdApi = enabled;
         return this;
     }
 

@@ -105,6 +105,10 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(LocalNode::getAddress).toList();
     }
 
+    public List<String> getEtcdEndpoints() {
+        return nodes.stream().map(LocalNode::getEtcdAddress).toList();
+    }
+
     /** Returns a builder whose client bypasses the proxy, so that no network fault affects it. */
     public ClientBuilder newClientBuilder() {
         return ViewstampClient.builder().endpoints(getEndpoints()).addressTranslator(address -> {
@@ -299,6 +303,7 @@ public final class LocalCluster implements AutoCloseable {
                 "z" + (index % options.zoneCount + 1),
                 directAddress,
                 advertisedAddress,
+                options.etcdApi ? "127.0.0.1:" + ports.allocatePort() : null,
                 dataRoot.getPath().resolve(name),
                 runtimeRoot.getPath().resolve(name),
                 createLogDirectory().resolve(name + ".log"));

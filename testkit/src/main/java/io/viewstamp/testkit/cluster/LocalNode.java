@@ -25,6 +25,7 @@ public final class LocalNode {
             String zone,
             String directAddress,
             String advertisedAddress,
+            @Nullable String etcdAddress,
             Path dataDirectory,
             Path runtimeDirectory,
             Path logFile) {}
@@ -63,6 +64,14 @@ public final class LocalNode {
     /** Returns the HOST:PORT on which the node listens. */
     public String getDirectAddress() {
         return settings.directAddress();
+    }
+
+    /** Returns the HOST:PORT of the etcd API. */
+    public String getEtcdAddress() {
+        if (settings.etcdAddress() == null) {
+            throw new IllegalStateException("the cluster was started without setEtcdApi(true)");
+        }
+        return settings.etcdAddress();
     }
 
     public NodeDisk getDisk() {
@@ -122,7 +131,9 @@ public final class LocalNode {
             if (!isRunning()) {
                 throw new IllegalStateException("node " + getName() + " exited during start-up:\n" + readLogTail());
             }
-            return isListening(getDirectAddress()) && isListening(getAddress());
+            return isListening(getDirectAddress())
+                    && isListening(getAddress())
+                    && (!options.etcdApi || isListening(getEtcdAddress()));
         });
     }
 
@@ -259,6 +270,9 @@ public final class LocalNode {
                 "--data-directory=" + settings.dataDirectory(),
                 "--runtime-directory=" + settings.runtimeDirectory(),
                 "--event-loops=" + options.eventLoopCount));
+        if (options.etcdApi) {
+            arguments.add("--etcd-listen=" + getEtcdAddress());
+        }
         options.serverArguments.forEach(argument -> arguments.add(argument.replace("{node}", getName())));
         command.addAll(ChildProcesses.buildViewstampCommand("server", jvmOptions, arguments));
         return command;

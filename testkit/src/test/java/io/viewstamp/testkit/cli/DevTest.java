@@ -34,7 +34,11 @@ class DevTest {
             int basePort = ports.allocatePorts(nodeCount);
             try (CommandRunner cli = new CommandRunner(List.of("127.0.0.1:" + basePort))) {
                 Process first = cli.startProcess(
-                        "dev", "--base-port=" + basePort, "--data-directory=" + directory, "--nodes=" + nodeCount);
+                        "dev",
+                        "--base-port=" + basePort,
+                        "--data-directory=" + directory,
+                        "--etcd-base-port=" + ports.allocatePorts(nodeCount),
+                        "--nodes=" + nodeCount);
                 assertThat(CommandRunner.readLine(first)).contains("is ready");
                 cli.run("put a b").getText();
                 Signal.TERM.sendToProcess(first.pid());

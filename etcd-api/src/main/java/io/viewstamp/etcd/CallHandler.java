@@ -1,0 +1,93 @@
+package io.viewstamp.etcd;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The server's side of one call. It receives only the messages that it requests from {@link #call}. */
+abstract class CallHandler<Q, R> {
+    final ServerCall<Q, R> call;
+    final Keyspace keyspace;
+    private boolean hasSentHeaders;
+    private boolean isEnded;
+
+    CallHandler(ServerCall<Q, R> call, Keyspace keyspace) {
+        this.call = call;
+        this.keyspace = keyspace;
+    }
+
+    void onStart() {
+        call.request(1);
+    }
+
+    abstract void onRequest(Q request);
+
+    /** The client will send no more requests. */
+    void onHalfClose() {}
+
+    /** The connection's buffer has room again. */
+    void onReady() {}
+
+    /** Runs once, when this side ends the call or the client cancels it. */
+    void onEnd(boolean isSuccessful) {}
+
+    final boolean isEnded() {
+        return isEnded;
+    }
+
+    final void sendHeaders() {
+        if (!hasSentHeaders) {
+            hasSentHeaders = true;
+            call.sendHeaders(new Metadata());
+        }
+    }
+
+    final void sendResponse(R response) {
+        if (!isEnded) {
+            sendHeaders();
+            call.sendMessage(response);
+        }
+    }
+
+    final void completeCall(R response) {
+        sendResponse(response);
+        completeCall();
+    }
+
+    final void completeCall() {
+        if (!isEnded) {
+            isEnded = true;
+            call.close(Status.OK, new Metadata());
+            onEnd(true);
+        }
+    }
+
+    final void failCall(Throwable error) {
+        if (!isEnded) {
+            isEnded = true;
+            EtcdErrors.closeCall(call, error);
+            onEnd(false);
+        }
+    }
+
+    final void onCancel() {
+        if (!isEnded) {
+            isEnded = true;
+            onEnd(false);
+        }
+    }
+
+    /** Runs {@code action} with the future's value unless the call has ended. A failure of either ends the call. */
+    final <T> void continueWith(CompletableFuture<T> future, Consumer<T> action) {
+        Futures.onCompletion(
+                future,
+                value -> {
+                    if (!isEnded) {
+                        action.accept(value);
+                    }
+                },
+                this::failCall);
+    }
+}

@@ -1,0 +1,161 @@
+package io.viewstamp.etcd;
+
+import io.grpc.Context;
+import io.grpc.HandlerRegistry;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.viewstamp.etcd.Authorizer.Access;
+import io.viewstamp.etcd.proto.Etcd;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The table of methods, and the path of every call: namespace selection, authorization, then its handler. */
+final class CallRouter extends HandlerRegistry {
+    private interface HandlerFactory<Q, R> {
+        CallHandler<Q, R> createHandler(ServerCall<Q, R> call, Keyspace keyspace, Metadata headers);
+    }
+
+    private final NamespaceSelector selector;
+    private final Authorizer authorizer;
+    private final Supplier<Forwarder> loopForwarder;
+    private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+
+    CallRouter(NamespaceSelector selector, Authorizer authorizer, Supplier<Forwarder> loopForwarder) {
+        this.selector = selector;
+        this.authorizer = authorizer;
+        this.loopForwarder = loopForwarder;
+
+        addUnary(EtcdMethods.RANGE, _ -> Access.READ, KeyCalls::readRange);
+        addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
+        addUnary(EtcdMethods.DELETE_RANGE, _ -> Access.WRITE, KeyCalls::deleteRange);
+        addUnary(EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, KeyCalls::executeTxn);
+        addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
+        addMethod(EtcdMethods.WATCH, _ -> Access.READ, WatchHandler::new);
+
+        addUnary(EtcdMethods.LEASE_GRANT, _ -> Access.WRITE, LeaseCalls::grantLease);
+        addUnary(EtcdMethods.LEASE_REVOKE, _ -> Access.WRITE, LeaseCalls::revokeLease);
+        addUnary(EtcdMethods.LEASE_TIME_TO_LIVE, _ -> Access.READ, LeaseCalls::describeLease);
+        addUnary(EtcdMethods.LEASE_LEASES, _ -> Access.READ, (keyspace, _) -> LeaseCalls.listLeases(keyspace));
+        addMethod(
+                EtcdMethods.LEASE_KEEP_ALIVE,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new KeepAliveHandler(call, keyspace));
+
+        addMethod(EtcdMethods.LOCK, _ -> Access.WRITE, (call, keyspace, _) -> new QueueHandler.Lock(call, keyspace));
+        addUnary(EtcdMethods.UNLOCK, _ -> Access.WRITE, QueueCalls::releaseLock);
+        addMethod(
+                EtcdMethods.CAMPAIGN,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new QueueHandler.Campaign(call, keyspace));
+        addUnary(EtcdMethods.PROCLAIM, _ -> Access.WRITE, QueueCalls::proclaimValue);
+        addUnary(EtcdMethods.RESIGN, _ -> Access.WRITE, QueueCalls::resignLeadership);
+        addUnary(EtcdMethods.LEADER, _ -> Access.READ, QueueCalls::getLeader);
+        addMethod(EtcdMethods.OBSERVE, _ -> Access.READ, (call, keyspace, _) -> new ObserveHandler(call, keyspace));
+
+        addUnary(EtcdMethods.STATUS, _ -> Access.READ, (keyspace, _) -> ClusterCalls.getStatus(keyspace));
+        addUnary(EtcdMethods.ALARM, _ -> Access.READ, ClusterCalls::handleAlarm);
+        addMethod(
+                EtcdMethods.MEMBER_LIST,
+                _ -> Access.READ,
+                (call, keyspace, _) -> new UnaryHandler<>(
+                        call, keyspace, (view, _) -> ClusterCalls.listMembers(view, call, selector)));
+    }
+
+    @Override
+    public ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
+        ServerMethodDefinition<?, ?> method = methods.get(methodName);
+        if (method != null) {
+            return method;
+        }
+        Etcd.NoFields ignored = Etcd.NoFields.getDefaultInstance();
+        return ServerMethodDefinition.create(
+                EtcdMethods.describeMethod(MethodType.UNKNOWN, methodName, ignored, ignored),
+                (call, _) -> rejectCall(call, explainUnsupported(methodName).asRuntimeException()));
+    }
+
+    private static Status explainUnsupported(String methodName) {
+        if (methodName.equals("etcdserverpb.Auth/Authenticate")) {
+            // Clients that have credentials continue without them after this answer.
+            return EtcdErrors.AUTHENTICATION_DISABLED;
+        }
+        String reason = switch (methodName.substring(methodName.indexOf('/') + 1)) {
+            case "MemberAdd", "MemberRemove", "MemberUpdate", "MemberPromote" ->
+                "change membership with 'viewstamp node' and 'viewstamp namespace'";
+            case "MoveLeader" -> "use 'viewstamp namespace transfer-primary'";
+            case "Snapshot" -> "use 'viewstamp backup'";
+            case "Defragment", "Hash", "HashKV", "Downgrade" -> "there is no etcd database file";
+            default ->
+                methodName.startsWith("etcdserverpb.Auth/")
+                        ? "etcd's users and roles do not exist here"
+                        : "the method is unknown";
+        };
+        return Status.UNIMPLEMENTED.withDescription("Viewstamp does not support " + methodName + ": " + reason);
+    }
+
+    private <Q, R> void addUnary(
+            MethodDescriptor<Q, R> method,
+            Function<Q, Access> classifier,
+            BiFunction<Keyspace, Q, CompletableFuture<R>> function) {
+        addMethod(method, classifier, (call, keyspace, _) -> new UnaryHandler<>(call, keyspace, function));
+    }
+
+    private <Q, R> void addMethod(
+            MethodDescriptor<Q, R> method, Function<Q, Access> classifier, HandlerFactory<Q, R> factory) {
+        methods.put(
+                method.getFullMethodName(),
+                ServerMethodDefinition.create(
+                        method, (call, headers) -> startCall(call, headers, classifier, factory)));
+    }
+
+    private <Q, R> ServerCall.Listener<Q> startCall(
+            ServerCall<Q, R> call, Metadata headers, Function<Q, Access> classifier, HandlerFactory<Q, R> factory) {
+        String namespace;
+        try {
+            namespace = selector.selectNamespace(call.getAuthority(), headers);
+            // Every call needs this much, and a caller without it must not learn whether the namespace exists.
+            authorizer.checkAccess(call.getAttributes(), headers, namespace, Access.READ);
+        } catch (StatusRuntimeException e) {
+            return rejectCall(call, e);
+        }
+        CallListener<Q, R> listener = new CallListener<>(
+                call,
+                request -> authorizer.checkAccess(call.getAttributes(), headers, namespace, classifier.apply(request)));
+        Futures.onCompletion(
+                loopForwarder.get().findKeyspace(namespace),
+                keyspace -> listener.attachHandler(factory.createHandler(call, keyspace, headers)),
+                error -> EtcdErrors.closeCall(call, error));
+        return listener;
+    }
+
+    private static <Q> ServerCall.Listener<Q> rejectCall(ServerCall<Q, ?> call, Throwable error) {
+        EtcdErrors.closeCall(call, error);
+        return new ServerCall.Listener<>() {};
+    }
+
+    /** Answers one request with the result of a function. */
+    private static final class UnaryHandler<Q, R> extends CallHandler<Q, R> {
+        private final BiFunction<Keyspace, Q, CompletableFuture<R>> function;
+
+        UnaryHandler(ServerCall<Q, R> call, Keyspace keyspace, BiFunction<Keyspace, Q, CompletableFuture<R>> function) {
+            super(call, keyspace);
+            this.function = function;
+        }
+
+        @Override
+        void onRequest(Q request) {
+            continueWith(
+                    function.apply(keyspace.withDeadline(Context.current().getDeadline()), request),
+                    this::completeCall);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.viewstamp.etcd;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.Failure;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** etcd's errors, whose codes and descriptions clients match exactly, and their relation to native failures. */
+final class EtcdErrors {
+    /** Carries the native message, which etcd's fixed descriptions have no room for. */
+    static final Metadata.Key<byte[]> CAUSE_TRAILER =
+            Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER);
+
+    static final Status EMPTY_KEY = describeError(Status.INVALID_ARGUMENT, "key is not provided");
+    static final Status VALUE_PROVIDED = describeError(Status.INVALID_ARGUMENT, "value is provided");
+    static final Status LEASE_PROVIDED = describeError(Status.INVALID_ARGUMENT, "lease is provided");
+    static final Status KEY_NOT_FOUND = describeError(Status.INVALID_ARGUMENT, "key not found");
+    static final Status INVALID_SORT_OPTION = describeError(Status.INVALID_ARGUMENT, "invalid sort option");
+    static final Status TOO_MANY_OPERATIONS =
+            describeError(Status.INVALID_ARGUMENT, "too many operations in txn request");
+    static final Status LEASE_NOT_FOUND = describeError(Status.NOT_FOUND, "requested lease not found");
+    static final Status LEASE_TTL_TOO_LARGE = describeError(Status.OUT_OF_RANGE, "too large lease TTL");
+    static final Status AUTHENTICATION_DISABLED =
+            describeError(Status.FAILED_PRECONDITION, "authentication is not enabled");
+    static final Status NO_LEADER = describeError(Status.UNAVAILABLE, "no leader");
+
+    // The lock and election services of etcd return plain errors, which gRPC reports as UNKNOWN.
+    static final Status ELECTION_NO_LEADER = Status.UNKNOWN.withDescription("election: no leader");
+    static final Status ELECTION_NOT_LEADER = Status.UNKNOWN.withDescription("election: not leader");
+    static final Status LEADER_KEY_MISSING = Status.UNKNOWN.withDescription("\"leader\" field must be provided");
+    static final Status SESSION_EXPIRED = Status.UNKNOWN.withDescription("mutex: session is expired");
+
+    private static final Logger LOG = LoggerFactory.getLogger(EtcdErrors.class);
+
+    private EtcdErrors() {}
+
+    static void closeCall(ServerCall<?, ?> call, Throwable error) {
+        Metadata trailers = new Metadata();
+        switch (error) {
+            case StatusRuntimeException failure -> call.close(failure.getStatus(), trailers);
+            case ViewstampException failure -> {
+                trailers.put(
+                        CAUSE_TRAILER, failure.getFailure().getMessageBytes().toByteArray());
+                call.close(toStatus(failure.getFailure()), trailers);
+            }
+            default -> {
+                LOG.error("call {} failed", call.getMethodDescriptor().getFullMethodName(), error);
+                call.close(Status.INTERNAL.withDescription(error.toString()), trailers);
+            }
+        }
+    }
+
+    static Status toStatus(Failure failure) {
+        String message = failure.getMessage();
+        return switch (failure.getCode()) {
+            case UNAVAILABLE, NOT_PRIMARY -> NO_LEADER;
+            // etcd uses UNAVAILABLE here, on which some clients repeat a write.
+            case OUTCOME_UNKNOWN -> describeError(Status.DEADLINE_EXCEEDED, "request timed out");
+            case OVERLOADED -> describeError(Status.RESOURCE_EXHAUSTED, "too many requests");
+            case QUOTA_EXCEEDED -> describeError(Status.RESOURCE_EXHAUSTED, "mvcc: database space exceeded");
+            case COMPACTED -> describeError(Status.OUT_OF_RANGE, "mvcc: required revision has been compacted");
+            case FUTURE_REVISION -> describeError(Status.OUT_OF_RANGE, "mvcc: required revision is a future revision");
+            case SESSION_NOT_FOUND -> LEASE_NOT_FOUND;
+            case ALREADY_EXISTS -> describeError(Status.FAILED_PRECONDITION, "lease already exists");
+            case NOT_FOUND -> KEY_NOT_FOUND;
+            case INVALID_ARGUMENT ->
+                message.startsWith("duplicate key")
+                        ? describeError(Status.INVALID_ARGUMENT, "duplicate key given in txn request")
+                        : Status.INVALID_ARGUMENT.withDescription(message);
+            case LIMIT_EXCEEDED ->
+                message.contains("size in bytes") || message.startsWith("request of")
+                        ? describeError(Status.INVALID_ARGUMENT, "request is too large")
+                        : Status.RESOURCE_EXHAUSTED.withDescription(message);
+            case PERMISSION_DENIED -> describeError(Status.PERMISSION_DENIED, "permission denied");
+            case UNAUTHENTICATED -> Status.UNAUTHENTICATED.withDescription(message);
+            // Not NOT_FOUND, which clients take for an expired lease.
+            case NAMESPACE_NOT_FOUND, FAILED_PRECONDITION -> Status.FAILED_PRECONDITION.withDescription(message);
+            default -> Status.INTERNAL.withDescription(failure.getCode() + ": " + message);
+        };
+    }
+
+    private static Status describeError(Status status, String text) {
+        return status.withDescription("etcdserver: " + text);
+    }
+}

@@ -1,0 +1,30 @@
+package io.viewstamp.etcd;
+
+import java.util.List;
+
+/**
+ * The settings of an {@link EtcdServer}.
+ *
+ * @param nodeName the name of the node in this process
+ * @param nodeAddress a HOST:PORT at which that node serves the native protocol
+ * @param domain if not empty, the host name NAME.domain selects the namespace NAME
+ */
+public record EtcdOptions(
+        String nodeName,
+        String nodeAddress,
+        List<Listener> listeners,
+        String domain,
+        int eventLoopCount,
+        Authorizer authorizer) {
+    /** A listening address. Unless {@code namespace} is empty, it serves only that namespace. */
+    public record Listener(String host, int port, String namespace) {}
+
+    public EtcdOptions {
+        listeners = List.copyOf(listeners);
+        for (Listener listener : listeners) {
+            if (!listener.namespace().isEmpty() && !NamespaceSelector.isValidName(listener.namespace())) {
+                throw new IllegalArgumentException("'" + listener.namespace() + "' is not a namespace name");
+            }
+        }
+    }
+}

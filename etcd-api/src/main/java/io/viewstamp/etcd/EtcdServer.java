@@ -1,0 +1,106 @@
+package io.viewstamp.etcd;
+
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+
+/** The etcd API of one node: its listeners, event loops and embedded clients. */
+public final class EtcdServer implements AutoCloseable {
+    /** Above the limit of a native request, so that a slightly oversized one gets etcd's error. */
+    private static final int MAX_MESSAGE_BYTES = 2 * 1024 * 1024;
+
+    private static final int MAX_CALLS_PER_CONNECTION = 16_384;
+    private static final long PING_INTERVAL_SECONDS = 30;
+    private static final long SHUTDOWN_STEP_MILLIS = 500;
+
+    /** At INFO, gRPC prints a stack trace for each client that does not speak HTTP/2. The field keeps the level. */
+    private static final java.util.logging.Logger GRPC_LOG = java.util.logging.Logger.getLogger("io.grpc");
+
+    private static final ThreadLocal<Forwarder> LOOP_FORWARDER = new ThreadLocal<>();
+
+    private final EventLoopGroup loops;
+    private final List<Forwarder> forwarders = new ArrayList<>();
+
+    private final List<Server> servers = new ArrayList<>();
+
+    private EtcdServer(EtcdOptions options) {
+        GRPC_LOG.setLevel(Level.WARNING);
+        loops = new MultiThreadIoEventLoopGroup(
+                options.eventLoopCount(),
+                new DefaultThreadFactory(options.nodeName() + "-etcd"),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        for (EventExecutor loop : loops) {
+            Forwarder forwarder = new Forwarder(options, (EventLoop) loop);
+            forwarders.add(forwarder);
+            loop.execute(() -> LOOP_FORWARDER.set(forwarder));
+        }
+    }
+
+    /** Returns once all listeners accept connections. The cluster need not be initialized yet. */
+    public static EtcdServer start(EtcdOptions options) throws IOException {
+        EtcdServer server = new EtcdServer(options);
+        try {
+            for (EtcdOptions.Listener listener : options.listeners()) {
+                server.servers.add(server.buildServer(options, listener).start());
+            }
+            return server;
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    private Server buildServer(EtcdOptions options, EtcdOptions.Listener listener) {
+        NamespaceSelector selector = new NamespaceSelector(listener.namespace(), options.domain());
+        return NettyServerBuilder.forAddress(new InetSocketAddress(listener.host(), listener.port()))
+                .channelType(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .bossEventLoopGroup(loops)
+                .workerEventLoopGroup(loops)
+                .directExecutor()
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                .keepAliveTime(PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .fallbackHandlerRegistry(new CallRouter(selector, options.authorizer(), LOOP_FORWARDER::get))
+                .build();
+    }
+
+    /** Lets short calls finish, then ends all calls and connections. Clients continue on another node. */
+    @Override
+    public void close() {
+        servers.forEach(Server::shutdown);
+        waitForCalls();
+        // A pending write ends as "outcome unknown", before the closing connection would report UNAVAILABLE.
+        forwarders.forEach(Forwarder::close);
+        waitForCalls();
+        servers.forEach(Server::shutdownNow);
+        loops.shutdownGracefully(0, SHUTDOWN_STEP_MILLIS, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    }
+
+    private void waitForCalls() {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(SHUTDOWN_STEP_MILLIS);
+        try {
+            for (Server server : servers) {
+                server.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

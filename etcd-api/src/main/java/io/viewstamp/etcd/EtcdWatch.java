@@ -1,0 +1,202 @@
+package io.viewstamp.etcd;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.CompactedException;
+import io.viewstamp.client.NamespaceNotFoundException;
+import io.viewstamp.client.StreamListener;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.client.Watch;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Event;
+import io.viewstamp.protocol.WatchRequest;
+import io.viewstamp.protocol.WatchResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One watch of a {@link WatchHandler}. The native watch below it resumes by itself after a failover. */
+final class EtcdWatch implements StreamListener<WatchResponse> {
+    static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+    private static final int MAX_FRAGMENT_BYTES = 1024 * 1024;
+    private static final int MAX_HELD_BYTES = 256 * 1024;
+
+    private final WatchHandler stream;
+    private final long id;
+    private final Etcd.WatchCreateRequest request;
+
+    /** Responses beyond the stream's barrier revision. */
+    private final List<WatchResponse> heldResponses = new ArrayList<>(0);
+
+    private long heldBytes;
+
+    /** Every matching event up to this revision has been received; -1 until the watch is created. */
+    private long completeRevision = -1;
+
+    private @Nullable Watch nativeWatch;
+    private boolean isPaused;
+    private boolean isClosed;
+    private boolean hasSentSinceTick;
+    private boolean isNotificationDue;
+
+    EtcdWatch(WatchHandler stream, long id, Etcd.WatchCreateRequest request) {
+        this.stream = stream;
+        this.id = id;
+        this.request = request;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    long getCompleteRevision() {
+        return completeRevision;
+    }
+
+    boolean startsAfter(long revision) {
+        return request.getStartRevision() > revision;
+    }
+
+    /** Completes after the {@code created} response was sent. */
+    CompletableFuture<Watch> open() {
+        WatchRequest.Builder watch = WatchRequest.newBuilder()
+                .setKey(request.getKey().isEmpty() ? ZERO_BYTE : request.getKey())
+                .setRangeEnd(request.getRangeEnd())
+                .setStartRevision(request.getStartRevision())
+                .setWithPrevious(request.getPrevKv())
+                .setExcludePuts(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_PUT))
+                .setExcludeDeletes(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_DELETE));
+        return stream.keyspace.watch(watch, this).thenApply(opened -> {
+            nativeWatch = opened;
+            if (isClosed) {
+                opened.close();
+            }
+            return opened;
+        });
+    }
+
+    void close() {
+        isClosed = true;
+        if (nativeWatch != null) {
+            nativeWatch.close();
+        }
+    }
+
+    void requestProgress() {
+        if (nativeWatch != null) {
+            nativeWatch.requestProgress();
+        }
+    }
+
+    void onTick() {
+        if (request.getProgressNotify() && !hasSentSinceTick) {
+            isNotificationDue = true;
+            requestProgress();
+        }
+        hasSentSinceTick = false;
+    }
+
+    @Override
+    public void onMessage(WatchResponse response) {
+        boolean isFirst = completeRevision < 0;
+        completeRevision = computeCompleteRevision(response);
+        if (isFirst) {
+            stream.sendResponse(stream.createResponse(id, response.getRevision())
+                    .setCreated(true)
+                    .build());
+            return;
+        }
+        long barrierRevision = stream.getBarrierRevision();
+        if (completeRevision <= barrierRevision) {
+            forwardResponse(response);
+        } else {
+            holdResponse(response, barrierRevision);
+        }
+        updateFlowControl();
+        if (completeRevision >= barrierRevision) {
+            stream.onBarrierReached(this);
+        }
+    }
+
+    @Override
+    public void onError(ViewstampException error) {
+        Etcd.WatchResponse.Builder response = stream.createResponse(id, 0).setCanceled(true);
+        switch (error) {
+            case CompactedException _ ->
+                response.setCompactRevision(error.getFailure().getCompactRevision());
+            // A successor of the namespace has another history. Only a compaction makes clients read it anew.
+            case NamespaceNotFoundException _ ->
+                response.setCompactRevision(completeRevision + 1)
+                        .setCancelReason(error.getFailure().getMessage());
+            default -> {
+                stream.failCall(error);
+                return;
+            }
+        }
+        stream.sendResponse(response.build());
+        stream.onWatchEnded(this);
+    }
+
+    void sendHeldResponses() {
+        heldResponses.forEach(this::forwardResponse);
+        heldResponses.clear();
+        heldBytes = 0;
+        updateFlowControl();
+    }
+
+    /** Stops receiving while the client does not read. If history is compacted meanwhile, the client is told so. */
+    void updateFlowControl() {
+        boolean shouldPause = !stream.call.isReady() || heldBytes > MAX_HELD_BYTES;
+        if (nativeWatch != null && shouldPause != isPaused) {
+            isPaused = shouldPause;
+            if (shouldPause) {
+                nativeWatch.pause();
+            } else {
+                nativeWatch.resume();
+            }
+        }
+    }
+
+    /** A watch that starts in the future is complete up to its start, but that revision does not exist yet. */
+    private static long computeCompleteRevision(WatchResponse response) {
+        return Math.min(response.getCompleteRevision(), response.getRevision());
+    }
+
+    private void holdResponse(WatchResponse response, long barrierRevision) {
+        WatchResponse.Builder before = response.toBuilder().clearEvents().setCompleteRevision(barrierRevision);
+        WatchResponse.Builder after = response.toBuilder().clearEvents();
+        for (Event event : response.getEventsList()) {
+            (event.getKeyValue().getModRevision() <= barrierRevision ? before : after).addEvents(event);
+        }
+        if (before.getEventsCount() > 0) {
+            forwardResponse(before.build());
+        }
+        heldResponses.add(after.build());
+        heldBytes += response.getSerializedSize();
+    }
+
+    /** The header names the complete revision, not the current one, because some clients resume from it. */
+    private void forwardResponse(WatchResponse response) {
+        long revision = computeCompleteRevision(response);
+        if (response.getEventsCount() == 0 && (!isNotificationDue || startsAfter(revision + 1))) {
+            return;
+        }
+        isNotificationDue = false;
+        hasSentSinceTick = response.getEventsCount() > 0;
+        Etcd.WatchResponse.Builder fragment = stream.createResponse(id, revision);
+        long fragmentBytes = 0;
+        for (Event event : response.getEventsList()) {
+            if (request.getFragment()
+                    && fragmentBytes > 0
+                    && fragmentBytes + event.getSerializedSize() > MAX_FRAGMENT_BYTES) {
+                stream.sendResponse(fragment.setFragment(true).build());
+                fragment = stream.createResponse(id, revision);
+                fragmentBytes = 0;
+            }
+            fragment.addEvents(EtcdResponses.toEvent(event));
+            fragmentBytes += event.getSerializedSize();
+        }
+        stream.sendResponse(fragment.build());
+    }
+}

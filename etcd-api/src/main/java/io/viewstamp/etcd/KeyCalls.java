@@ -1,0 +1,108 @@
+package io.viewstamp.etcd;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.CompactRequest;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.TxnResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** etcd's KV service. */
+final class KeyCalls {
+    /** Bounds the memory of one Range call, whose response is a single message. */
+    private static final long MAX_RANGE_BYTES = 64L * 1024 * 1024;
+
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+    private KeyCalls() {}
+
+    static CompletableFuture<Etcd.RangeResponse> readRange(Keyspace keyspace, Etcd.RangeRequest request) {
+        RangeRequest.Builder builder = NativeRequests.toRange(request);
+        // Only in key order does the last key of a page determine the next page.
+        RangeRequest range = builder.setRequireComplete(builder.getSortTarget() != RangeRequest.SortTarget.KEY)
+                .build();
+        return keyspace.read(Request.newBuilder().setRange(range))
+                .thenCompose(response -> readRemainingPages(keyspace, range, response.getRange()));
+    }
+
+    /** etcd returns a whole range at once, whereas the namespace cuts a large one into pages. */
+    private static CompletableFuture<Etcd.RangeResponse> readRemainingPages(
+            Keyspace keyspace, RangeRequest request, RangeResponse received) {
+        int receivedCount = received.getKeyValuesCount();
+        if (!received.getMore() || receivedCount == request.getLimit()) {
+            return CompletableFuture.completedFuture(
+                    EtcdResponses.toRange(received, keyspace.createHeader(received.getRevision())));
+        }
+        if (received.getSerializedSize() > MAX_RANGE_BYTES) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("the range exceeds " + MAX_RANGE_BYTES + " bytes; read it in pages with a limit")
+                    .asRuntimeException();
+        }
+        ByteString lastKey = received.getKeyValues(receivedCount - 1).getKey();
+        RangeRequest.Builder next = request.toBuilder()
+                .setWithCount(false)
+                .setRevision(request.getRevision() == 0 ? received.getRevision() : request.getRevision())
+                .setLimit(request.getLimit() == 0 ? 0 : request.getLimit() - receivedCount);
+        if (!request.getDescending()) {
+            next.setKey(lastKey.concat(ZERO_BYTE));
+        } else {
+            next.setRangeEnd(lastKey);
+        }
+        return keyspace.read(Request.newBuilder().setRange(next))
+                .thenCompose(response -> readRemainingPages(
+                        keyspace,
+                        request,
+                        received.toBuilder()
+                                .addAllKeyValues(response.getRange().getKeyValuesList())
+                                .setMore(response.getRange().getMore())
+                                .build()));
+    }
+
+    static CompletableFuture<Etcd.PutResponse> putKey(Keyspace keyspace, Etcd.PutRequest request) {
+        return keyspace.execute(Command.newBuilder().setPut(NativeRequests.toPut(request)))
+                .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
+    }
+
+    static CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Keyspace keyspace, Etcd.DeleteRangeRequest request) {
+        return keyspace.execute(Command.newBuilder().setDeleteRange(NativeRequests.toDeleteRange(request)))
+                .thenApply(result -> EtcdResponses.toDeleteRange(
+                        result.getDeleteRange(), keyspace.createHeader(result.getRevision())));
+    }
+
+    static CompletableFuture<Etcd.TxnResponse> executeTxn(Keyspace keyspace, Etcd.TxnRequest request) {
+        TxnRequest.Builder txn = NativeRequests.toTxn(request);
+        CompletableFuture<TxnResponse> response = isReadOnly(request)
+                ? keyspace.read(Request.newBuilder().setReadTxn(txn)).thenApply(Response::getReadTxn)
+                : keyspace.execute(Command.newBuilder().setTxn(txn)).thenApply(CommandResult::getTxn);
+        return response.thenApply(result -> EtcdResponses.toTxn(result, keyspace.createHeader(result.getRevision())));
+    }
+
+    static boolean isReadOnly(Etcd.TxnRequest request) {
+        return isReadOnly(request.getSuccessList()) && isReadOnly(request.getFailureList());
+    }
+
+    private static boolean isReadOnly(List<Etcd.RequestOp> branch) {
+        for (Etcd.RequestOp operation : branch) {
+            if (operation.hasPut()
+                    || operation.hasDeleteRange()
+                    || (operation.hasTxn() && !isReadOnly(operation.getTxn()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static CompletableFuture<Etcd.HeaderResponse> compactHistory(Keyspace keyspace, Etcd.CompactionRequest request) {
+        return keyspace.execute(Command.newBuilder()
+                        .setCompact(CompactRequest.newBuilder().setRevision(Math.max(0, request.getRevision()))))
+                .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
+    }
+}

@@ -1,0 +1,129 @@
+package io.viewstamp.etcd;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.grpc.Deadline;
+import io.netty.channel.EventLoop;
+import io.viewstamp.client.Admin;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.StreamListener;
+import io.viewstamp.client.Watch;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.protocol.WatchRequest;
+import io.viewstamp.protocol.WatchResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One namespace as etcd clients see it. Offers no access to lifecycle commands or to administration. */
+final class Keyspace {
+    /** The longest time for one native request, retries included; etcd uses the same. */
+    static final Duration TIMEOUT = Duration.ofSeconds(7);
+
+    /** A constant never decreases, whatever happens to views, epochs and groups. No reply is stale in any term. */
+    static final long RAFT_TERM = 1;
+
+    private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
+    private static final long FNV_PRIME = 0x100000001b3L;
+
+    private final EventLoop loop;
+    private final Admin admin;
+    private final Namespace namespace;
+    private final long clusterId;
+    private final long memberId;
+
+    Keyspace(EventLoop loop, Admin admin, Namespace namespace, ClusterStatus status, String nodeName) {
+        this(loop, admin, namespace, status.getClusterId(), computeMemberId(nodeName));
+    }
+
+    private Keyspace(EventLoop loop, Admin admin, Namespace namespace, long clusterId, long memberId) {
+        this.loop = loop;
+        this.admin = admin;
+        this.namespace = namespace;
+        this.clusterId = clusterId;
+        this.memberId = memberId;
+    }
+
+    /** Returns a positive number, because some clients parse member ids as signed. */
+    static long computeMemberId(String nodeName) {
+        long hash = FNV_OFFSET_BASIS;
+        for (byte element : nodeName.getBytes(UTF_8)) {
+            hash = (hash ^ Byte.toUnsignedInt(element)) * FNV_PRIME;
+        }
+        return Math.max(1, hash & Long.MAX_VALUE);
+    }
+
+    static CompletableFuture<ClusterStatus> fetchStatus(Admin admin, String namespace) {
+        return admin.callAsync(AdminRequest.newBuilder()
+                        .setStatus(StatusRequest.newBuilder()
+                                .setNamespace(namespace)
+                                .setLocalOnly(true))
+                        .build())
+                .thenApply(AdminResponse::getStatus);
+    }
+
+    /** Returns what this node knows from gossip about the nodes and this namespace. */
+    CompletableFuture<ClusterStatus> fetchStatus() {
+        return fetchStatus(admin, namespace.getName());
+    }
+
+    /** Returns a view that stops retrying at {@code deadline}, if that is nearer than {@link #TIMEOUT}. */
+    Keyspace withDeadline(@Nullable Deadline deadline) {
+        long remainingNanos = deadline == null ? Long.MAX_VALUE : deadline.timeRemaining(TimeUnit.NANOSECONDS);
+        return remainingNanos >= TIMEOUT.toNanos()
+                ? this
+                : new Keyspace(
+                        loop,
+                        admin,
+                        namespace.withTimeout(Duration.ofNanos(Math.max(1, remainingNanos))),
+                        clusterId,
+                        memberId);
+    }
+
+    CompletableFuture<Response> read(Request.Builder request) {
+        return namespace.getRaw().call(request.build());
+    }
+
+    CompletableFuture<CommandResult> execute(Command.Builder command) {
+        return namespace.getRaw().execute(command.build());
+    }
+
+    CompletableFuture<Watch> watch(WatchRequest.Builder request, StreamListener<WatchResponse> listener) {
+        return namespace.getRaw().watch(request.build(), listener);
+    }
+
+    /** A linearizable read of the revision and the counters. */
+    CompletableFuture<NamespaceInfo> fetchInfo() {
+        return namespace.getInfoAsync();
+    }
+
+    ScheduledFuture<?> schedule(Runnable task, Duration delay) {
+        return loop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    Etcd.ResponseHeader createHeader(long revision) {
+        return Etcd.ResponseHeader.newBuilder()
+                .setClusterId(clusterId)
+                .setMemberId(memberId)
+                .setRevision(revision)
+                .setRaftTerm(RAFT_TERM)
+                .build();
+    }
+
+    Etcd.HeaderResponse createHeaderResponse(long revision) {
+        return Etcd.HeaderResponse.newBuilder()
+                .setHeader(createHeader(revision))
+                .build();
+    }
+}

@@ -1,0 +1,72 @@
+package io.viewstamp.etcd;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses a call's namespace from its listener, its metadata and its host name. All that name one must agree. */
+final class NamespaceSelector {
+    static final Metadata.Key<String> NAMESPACE_HEADER =
+            Metadata.Key.of("viewstamp-namespace", Metadata.ASCII_STRING_MARSHALLER);
+
+    private static final String DEFAULT_NAMESPACE = "default";
+
+    /** Excludes the catalog, whose name starts with an underscore. */
+    private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,254}");
+
+    private final String listenerNamespace;
+    private final String hostSuffix;
+
+    NamespaceSelector(String listenerNamespace, String domain) {
+        this.listenerNamespace = listenerNamespace;
+        this.hostSuffix = domain.isEmpty() ? "" : "." + domain;
+    }
+
+    static boolean isValidName(String name) {
+        return NAME_SYNTAX.matcher(name).matches();
+    }
+
+    String selectNamespace(@Nullable String authority, Metadata headers) {
+        String selected = listenerNamespace;
+        Iterable<String> headerValues = headers.getAll(NAMESPACE_HEADER);
+        if (headerValues != null) {
+            for (String name : headerValues) {
+                selected = mergeSelection(selected, name, "header " + NAMESPACE_HEADER.name());
+            }
+        }
+        String hostNamespace = findHostNamespace(authority);
+        if (hostNamespace != null) {
+            selected = mergeSelection(selected, hostNamespace, "the host name");
+        }
+        return selected.isEmpty() ? DEFAULT_NAMESPACE : selected;
+    }
+
+    /** Returns NAME if {@code authority} is NAME.domain with an optional port. */
+    @Nullable
+    String findHostNamespace(@Nullable String authority) {
+        if (hostSuffix.isEmpty() || authority == null) {
+            return null;
+        }
+        int portIndex = authority.lastIndexOf(':');
+        int suffixIndex = (portIndex < 0 ? authority.length() : portIndex) - hostSuffix.length();
+        return authority.regionMatches(true, suffixIndex, hostSuffix, 0, hostSuffix.length())
+                ? authority.substring(0, suffixIndex)
+                : null;
+    }
+
+    private static String mergeSelection(String selected, String name, String source) {
+        if (!isValidName(name)) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription(source + " selects '" + name + "', which is not a namespace name")
+                    .asRuntimeException();
+        }
+        if (!selected.isEmpty() && !selected.equals(name)) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription(source + " selects namespace '" + name
+                            + "', but the listener or a header selects '" + selected + "'")
+                    .asRuntimeException();
+        }
+        return name;
+    }
+}

@@ -1,0 +1,183 @@
+package io.viewstamp.etcd;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ServerCall;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.TxnResponse;
+import io.viewstamp.protocol.WatchRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends a candidate to a queue of {@link QueueCalls}, and answers when it is the first. */
+abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
+    /** etcd's TTL for a candidate that brings no lease. */
+    private static final long IMPLICIT_LEASE_TTL_SECONDS = 60;
+
+    private static final Logger LOG = LoggerFactory.getLogger(QueueHandler.class);
+
+    private ByteString name = ByteString.EMPTY;
+
+    /** The key as this call wrote it; null before that. */
+    private @Nullable KeyValue candidate;
+
+    /** False while the key may belong to an earlier call that succeeded. */
+    private boolean mayWithdraw;
+
+    QueueHandler(ServerCall<Q, R> call, Keyspace keyspace) {
+        super(call, keyspace);
+    }
+
+    abstract R createResponse(Etcd.ResponseHeader header, ByteString queueName, KeyValue holder);
+
+    final void joinQueue(ByteString queueName, long lease, ByteString value) {
+        name = queueName;
+        if (lease == 0) {
+            continueWith(
+                    LeaseCalls.grantLease(
+                            keyspace,
+                            Etcd.LeaseGrantRequest.newBuilder()
+                                    .setTtlSeconds(IMPLICIT_LEASE_TTL_SECONDS)
+                                    .build()),
+                    granted -> joinQueue(queueName, granted.getId(), value));
+            return;
+        }
+        // A repeated call keeps its position, but rewrites the key, so that the failed call cannot withdraw it.
+        ByteString key = QueueCalls.getCandidateKey(name, lease);
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .addSuccess(TxnOperation.newBuilder()
+                        .setPut(PutRequest.newBuilder()
+                                .setKey(key)
+                                .setValue(value)
+                                .setSessionId(lease)))
+                .addSuccess(selectKey(key));
+        Futures.onCompletion(
+                keyspace.execute(Command.newBuilder().setTxn(txn)),
+                result -> {
+                    candidate = result.getTxn().getResults(1).getRange().getKeyValues(0);
+                    mayWithdraw = candidate.getVersion() == 1;
+                    if (isEnded()) {
+                        withdrawCandidate();
+                    } else {
+                        readState(0);
+                    }
+                },
+                this::failCall);
+    }
+
+    @Override
+    final void readState(long changeRevision) {
+        KeyValue own = requireNonNull(candidate);
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder().setKey(own.getKey()).setCreateRevision(own.getCreateRevision()))
+                .addSuccess(TxnOperation.newBuilder()
+                        .setRange(QueueCalls.selectFirstCandidate(name)
+                                .setMaxCreateRevision(own.getCreateRevision() - 1)
+                                .setDescending(true)
+                                .setKeysOnly(true)));
+        continueOrRetry(keyspace.read(Request.newBuilder().setReadTxn(txn)), response -> {
+            TxnResponse state = response.getReadTxn();
+            if (!state.getSucceeded()) {
+                throw EtcdErrors.SESSION_EXPIRED.asRuntimeException();
+            }
+            List<KeyValue> predecessors = state.getResults(0).getRange().getKeyValuesList();
+            if (predecessors.isEmpty()) {
+                completeCall(createResponse(keyspace.createHeader(state.getRevision()), name, own));
+            } else {
+                mayWithdraw = true;
+                waitForChange(List.of(
+                        selectDeletion(predecessors.getFirst(), state.getRevision()),
+                        selectDeletion(own, state.getRevision())));
+            }
+        });
+    }
+
+    @Override
+    final void onEnd(boolean isSuccessful) {
+        super.onEnd(isSuccessful);
+        if (!isSuccessful) {
+            withdrawCandidate();
+        }
+    }
+
+    private void withdrawCandidate() {
+        if (candidate == null || !mayWithdraw) {
+            return;
+        }
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder().setKey(candidate.getKey()).setModRevision(candidate.getModRevision()))
+                .addSuccess(TxnOperation.newBuilder()
+                        .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(candidate.getKey())));
+        long lease = candidate.getSessionId();
+        Futures.onCompletion(
+                keyspace.execute(Command.newBuilder().setTxn(txn)),
+                _ -> {},
+                error -> LOG.debug("a candidate may stay queued until lease={} ends", lease, error));
+    }
+
+    private static TxnOperation.Builder selectKey(ByteString key) {
+        return TxnOperation.newBuilder()
+                .setRange(RangeRequest.newBuilder().setKey(key).setKeysOnly(true));
+    }
+
+    private static WatchRequest.Builder selectDeletion(KeyValue keyValue, long readRevision) {
+        return WatchRequest.newBuilder()
+                .setKey(keyValue.getKey())
+                .setStartRevision(readRevision + 1)
+                .setExcludePuts(true);
+    }
+
+    static final class Lock extends QueueHandler<Etcd.LockRequest, Etcd.LockResponse> {
+        Lock(ServerCall<Etcd.LockRequest, Etcd.LockResponse> call, Keyspace keyspace) {
+            super(call, keyspace);
+        }
+
+        @Override
+        void onRequest(Etcd.LockRequest request) {
+            joinQueue(request.getName(), request.getLease(), ByteString.EMPTY);
+        }
+
+        @Override
+        Etcd.LockResponse createResponse(Etcd.ResponseHeader header, ByteString queueName, KeyValue holder) {
+            return Etcd.LockResponse.newBuilder()
+                    .setHeader(header)
+                    .setKey(holder.getKey())
+                    .build();
+        }
+    }
+
+    static final class Campaign extends QueueHandler<Etcd.CampaignRequest, Etcd.CampaignResponse> {
+        Campaign(ServerCall<Etcd.CampaignRequest, Etcd.CampaignResponse> call, Keyspace keyspace) {
+            super(call, keyspace);
+        }
+
+        @Override
+        void onRequest(Etcd.CampaignRequest request) {
+            joinQueue(request.getName(), request.getLease(), request.getValue());
+        }
+
+        @Override
+        Etcd.CampaignResponse createResponse(Etcd.ResponseHeader header, ByteString queueName, KeyValue holder) {
+            return Etcd.CampaignResponse.newBuilder()
+                    .setHeader(header)
+                    .setLeader(Etcd.LeaderKey.newBuilder()
+                            .setName(queueName)
+                            .setKey(holder.getKey())
+                            .setCreateRevision(holder.getCreateRevision())
+                            .setLease(holder.getSessionId()))
+                    .build();
+        }
+    }
+}

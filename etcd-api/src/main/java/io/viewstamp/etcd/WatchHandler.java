@@ -1,0 +1,228 @@
+package io.viewstamp.etcd;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.viewstamp.client.CompactedException;
+import io.viewstamp.client.InvalidArgumentException;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Failure;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ScheduledFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Watch stream, which multiplexes native watches. It handles one request at a time, so {@code created} responses
+ * are in request order, and no watch starts while progress is being established.
+ *
+ * <p>A progress response addresses all watches: it must follow every event up to its revision, and precede every later
+ * one, or a client that resumes from it would miss or repeat events. So watches that are past that revision hold
+ * their events until the others have reached it.
+ */
+final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchResponse> {
+    /** Addresses all watches in a progress response, and none in a rejection. */
+    private static final long NO_WATCH_ID = -1;
+
+    private static final int MAX_WATCH_COUNT = 100_000;
+
+    /** Above this backlog, watches pause. A pause reopens the native watch, so short bursts should fit. */
+    private static final int MAX_BUFFERED_BYTES = 1024 * 1024;
+
+    private static final Duration TICK_INTERVAL = Duration.ofSeconds(5);
+    private static final Metadata.Key<String> REQUIRE_LEADER_HEADER =
+            Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER);
+
+    private final boolean requiresLeader;
+    private final Map<Long, EtcdWatch> watches = new LinkedHashMap<>();
+    private long nextWatchId;
+    private @Nullable ScheduledFuture<?> tickTimer;
+
+    /** The revision of the pending progress response, or {@link Long#MAX_VALUE}. */
+    private long barrierRevision = Long.MAX_VALUE;
+
+    private final Set<EtcdWatch> watchesBelowBarrier = new HashSet<>();
+    private boolean awaitsBufferSpace;
+
+    WatchHandler(ServerCall<Etcd.WatchRequest, Etcd.WatchResponse> call, Keyspace keyspace, Metadata headers) {
+        super(call, keyspace);
+        this.requiresLeader = "true".equals(headers.get(REQUIRE_LEADER_HEADER));
+    }
+
+    @Override
+    void onStart() {
+        call.setOnReadyThreshold(MAX_BUFFERED_BYTES);
+        tickTimer = keyspace.schedule(this::onTick, TICK_INTERVAL);
+        call.request(1);
+    }
+
+    @Override
+    void onRequest(Etcd.WatchRequest request) {
+        switch (request.getRequestCase()) {
+            case CREATE -> createWatch(request.getCreate());
+            case CANCEL -> cancelWatch(request.getCancel().getWatchId());
+            case PROGRESS -> continueWith(keyspace.fetchInfo(), info -> startBarrier(info.getRevision()));
+            case REQUEST_NOT_SET -> finishRequest();
+        }
+    }
+
+    @Override
+    void onReady() {
+        List.copyOf(watches.values()).forEach(EtcdWatch::updateFlowControl);
+        if (awaitsBufferSpace) {
+            finishRequest();
+        }
+    }
+
+    @Override
+    void onEnd(boolean isSuccessful) {
+        if (tickTimer != null) {
+            tickTimer.cancel(false);
+        }
+        watches.values().forEach(EtcdWatch::close);
+        watches.clear();
+    }
+
+    long getBarrierRevision() {
+        return barrierRevision;
+    }
+
+    Etcd.WatchResponse.Builder createResponse(long watchId, long revision) {
+        return Etcd.WatchResponse.newBuilder()
+                .setHeader(keyspace.createHeader(revision))
+                .setWatchId(watchId);
+    }
+
+    void onWatchEnded(EtcdWatch watch) {
+        watches.remove(watch.getId());
+        onBarrierReached(watch);
+    }
+
+    void onBarrierReached(EtcdWatch watch) {
+        if (watchesBelowBarrier.remove(watch) && watchesBelowBarrier.isEmpty()) {
+            finishBarrier();
+        }
+    }
+
+    private void finishRequest() {
+        awaitsBufferSpace = !call.isReady();
+        if (!awaitsBufferSpace) {
+            call.request(1);
+        }
+    }
+
+    private void createWatch(Etcd.WatchCreateRequest request) {
+        String problem = findProblem(request);
+        if (problem != null) {
+            rejectWatch(problem);
+            return;
+        }
+        long id = request.getWatchId();
+        if (id == 0) {
+            do {
+                id = nextWatchId++;
+            } while (watches.containsKey(id));
+        }
+        EtcdWatch watch = new EtcdWatch(this, id, request);
+        watches.put(id, watch);
+        Futures.onCompletion(watch.open(), _ -> finishRequest(), error -> {
+            watches.remove(watch.getId());
+            switch (error) {
+                case CompactedException compacted -> reportCompaction(watch.getId(), compacted.getFailure());
+                case InvalidArgumentException invalid ->
+                    rejectWatch(invalid.getFailure().getMessage());
+                default -> failCall(error);
+            }
+        });
+    }
+
+    private @Nullable String findProblem(Etcd.WatchCreateRequest request) {
+        ByteString end = request.getRangeEnd();
+        boolean isBounded = !end.isEmpty() && !end.equals(EtcdWatch.ZERO_BYTE);
+        if (isBounded && ByteString.unsignedLexicographicalComparator().compare(request.getKey(), end) >= 0) {
+            return "mvcc: watcher range is empty";
+        }
+        if (request.getWatchId() != 0 && watches.containsKey(request.getWatchId())) {
+            return "mvcc: duplicate watch ID provided on the WatchStream";
+        }
+        return watches.size() < MAX_WATCH_COUNT ? null : "the stream has its limit of " + MAX_WATCH_COUNT + " watches";
+    }
+
+    private void rejectWatch(String reason) {
+        continueWith(keyspace.fetchInfo(), info -> {
+            sendResponse(createResponse(NO_WATCH_ID, info.getRevision())
+                    .setCreated(true)
+                    .setCanceled(true)
+                    .setCancelReason(reason)
+                    .build());
+            finishRequest();
+        });
+    }
+
+    /** Clients expect a watch of compacted history to be created first. */
+    private void reportCompaction(long id, Failure failure) {
+        continueWith(keyspace.fetchInfo(), info -> {
+            sendResponse(createResponse(id, info.getRevision()).setCreated(true).build());
+            sendResponse(createResponse(id, 0)
+                    .setCanceled(true)
+                    .setCompactRevision(failure.getCompactRevision())
+                    .build());
+            finishRequest();
+        });
+    }
+
+    private void cancelWatch(long id) {
+        EtcdWatch watch = watches.remove(id);
+        if (watch != null) {
+            watch.close();
+            sendResponse(createResponse(id, watch.getCompleteRevision())
+                    .setCanceled(true)
+                    .build());
+        }
+        finishRequest();
+    }
+
+    private void startBarrier(long currentRevision) {
+        long revision = currentRevision;
+        for (EtcdWatch watch : watches.values()) {
+            revision = Math.max(revision, watch.getCompleteRevision());
+        }
+        for (EtcdWatch watch : watches.values()) {
+            if (watch.startsAfter(revision + 1)) {
+                // As in etcd, there is no answer: the client would resume that watch before its start revision.
+                finishRequest();
+                return;
+            }
+        }
+        barrierRevision = revision;
+        for (EtcdWatch watch : watches.values()) {
+            if (watch.getCompleteRevision() < revision) {
+                watchesBelowBarrier.add(watch);
+                watch.requestProgress();
+            }
+        }
+        if (watchesBelowBarrier.isEmpty()) {
+            finishBarrier();
+        }
+    }
+
+    private void finishBarrier() {
+        sendResponse(createResponse(NO_WATCH_ID, barrierRevision).build());
+        barrierRevision = Long.MAX_VALUE;
+        List.copyOf(watches.values()).forEach(EtcdWatch::sendHeldResponses);
+        finishRequest();
+    }
+
+    private void onTick() {
+        tickTimer = keyspace.schedule(this::onTick, TICK_INTERVAL);
+        watches.values().forEach(EtcdWatch::onTick);
+        if (requiresLeader) {
+            // Without this read, a watch on an isolated node would just stay silent.
+            continueWith(keyspace.fetchInfo(), _ -> {});
+        }
+    }
+}
