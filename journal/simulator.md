@@ -26,3 +26,21 @@ epoch's members and write identical checkpoints, and that no unchecked exception
   stalled single connections were added for that reason.
 - The loss bound first counted a wiped node as recovered once it was normal. If its log ends with a reconfiguration, it
   must recover again in the next epoch. A second wipe then exceeded f, and the group was right to refuse service.
+
+## Findings
+
+About 36,000 seeds, over several versions of the simulator, found no safety violation. One liveness bug appeared, in a
+run with an unrelated inserted defect: a namespace was created again with a lower group id than its predecessor, because
+two catalog primaries had used their reserved blocks of ids out of order. Clients then ignored the new group forever.
+
+| Inserted defect | First failing seed |
+|---|---|
+| Startup mode on an empty disk; group recovery on a majority; sending before the metadata is durable | 14-15 |
+| Trusting a rebooted disk; reading without a quorum; a restarted primary resumes its view | 27-34 |
+| A corrupt replica keeps its last normal view; acknowledging or counting an entry before its sync | 340-602 |
+| No crash vectors; recovering from the primary alone | none of 1,500 |
+| Entering the next epoch after a recovery without recovering again | none of 1,000 |
+
+The first three rows and the last were measured before the faults above were added. The defects that no seed finds
+need scripted tests. In 10,000 seeds `INCARNATION_SUPERSEDED` and `GROUP_RECOVERY_FETCHED_EPOCH_START` never occurred.
+Forced recovery, restore, address changes and more than f losses are not simulated.

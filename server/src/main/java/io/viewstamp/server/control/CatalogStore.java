@@ -40,6 +40,7 @@ final class CatalogStore {
     private final long catalogId;
     private long nextGroupId;
     private long groupIdLimit;
+    private long groupIdReservationRevision;
     private CompletableFuture<Empty> groupIdReservation = Futures.completeEmpty();
 
     /** @param revision the modification revision; 0 if the name has no record */
@@ -96,15 +97,19 @@ final class CatalogStore {
         });
     }
 
-    /** Returns an id that no other call returns, on any primary. */
-    CompletableFuture<Long> allocateGroupId() {
-        if (nextGroupId < groupIdLimit) {
+    /**
+     * Returns an id that no other call returns, on any primary, and that exceeds every id that {@code entry} has ever
+     * named; clients ignore a successor with a lower id. A deposed primary can finish a creation from a later block,
+     * so a block serves only entries that last changed before it was reserved.
+     */
+    CompletableFuture<Long> allocateGroupId(Entry entry) {
+        if (nextGroupId < groupIdLimit && entry.revision() < groupIdReservationRevision) {
             return completedFuture(nextGroupId++);
         }
         if (groupIdReservation.isDone()) {
             groupIdReservation = reserveGroupIds();
         }
-        return groupIdReservation.thenCompose(_ -> allocateGroupId());
+        return groupIdReservation.thenCompose(_ -> allocateGroupId(entry));
     }
 
     private CompletableFuture<Empty> reserveGroupIds() {
@@ -115,7 +120,8 @@ final class CatalogStore {
             long revision = counter.map(KeyValue::getModRevision).orElse(0L);
             return commit(createCompareAndSet(
                             NEXT_GROUP_ID_KEY, revision, ByteString.copyFromUtf8(Long.toString(limit))))
-                    .thenApply(_ -> {
+                    .thenApply(committedRevision -> {
+                        groupIdReservationRevision = committedRevision;
                         nextGroupId = firstId;
                         groupIdLimit = limit;
                         return Empty.getDefaultInstance();

@@ -160,7 +160,7 @@ final class NamespaceLifecycle {
     /** Records a new pending group, which aborts any earlier one, and starts all its members. */
     CompletableFuture<Entry> startPendingGroup(Entry entry, List<String> members, long requestToken, long quotaBytes) {
         return starter.probeMembers(members)
-                .thenCompose(processes -> store.allocateGroupId()
+                .thenCompose(processes -> store.allocateGroupId(entry)
                         .thenCompose(groupId -> store.update(
                                 entry,
                                 entry.record().toBuilder()
