@@ -21,6 +21,7 @@ public final class ClusterOptions {
 
     boolean proxied;
     boolean etcdApi;
+    boolean diskFaults;
     boolean initialize = true;
     Path dataParentDirectory = Path.of("/var/tmp");
 
@@ -82,6 +83,12 @@ public final class ClusterOptions {
     /** Makes each node serve the etcd API on a port of its own, which no fault of the proxy affects. */
     public ClusterOptions setEtcdApi(boolean enabled) {
         etcdApi = enabled;
+        return this;
+    }
+
+    /** Runs the nodes with the agent that {@link NodeDisk#setFault} needs. */
+    public ClusterOptions setDiskFaults(boolean enabled) {
+        diskFaults = enabled;
         return this;
     }
 

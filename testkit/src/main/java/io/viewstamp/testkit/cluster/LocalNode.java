@@ -258,6 +258,9 @@ public final class LocalNode {
             // Otherwise every node sizes its collector and compiler thread pools for the whole machine.
             jvmOptions.add("-XX:ActiveProcessorCount=" + (options.eventLoopCount + 1));
         }
+        if (options.diskFaults) {
+            jvmOptions.add(disk.prepareAgent());
+        }
         jvmOptions.add("-XX:ErrorFile=" + getLogFile() + ".crash");
         options.jvmOptions.forEach(option -> jvmOptions.add(option.replace("{node}", getName())));
         List<String> arguments = new ArrayList<>(List.of(

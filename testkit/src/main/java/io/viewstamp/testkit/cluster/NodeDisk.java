@@ -3,15 +3,18 @@ package io.viewstamp.testkit.cluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Faults of one node's data directory. The node must be stopped, except where a method says otherwise. */
 public final class NodeDisk {
     private final LocalNode node;
     private final Path directory;
     private int copyCount;
+    private @Nullable ByteBuffer faultControl;
 
     NodeDisk(LocalNode node, Path directory) {
         this.node = node;
@@ -48,6 +51,44 @@ public final class NodeDisk {
     public void restoreCopy(Path copy) {
         wipe();
         FileTrees.copyTree(copy, directory);
+    }
+
+    /** Deletes a result of {@link #saveCopy}. The node may be running. */
+    public void deleteCopy(Path copy) {
+        FileTrees.deleteTree(copy);
+    }
+
+    /** Takes effect at once. The node may be running. */
+    @SuppressWarnings("EnumOrdinal") // The agent has the same class.
+    public synchronized void setFault(DiskFault fault) {
+        getFaultControl().put(DiskFaultAgent.FAULT_OFFSET, (byte) fault.ordinal());
+    }
+
+    /** Returns how many file operations of all runs have failed or blocked because of {@link #setFault}. */
+    public synchronized long getAffectedOperationCount() {
+        return getFaultControl().getLong(DiskFaultAgent.AFFECTED_COUNT_OFFSET);
+    }
+
+    /** Returns the JVM option that loads the agent. */
+    synchronized String prepareAgent() {
+        Path jar = directory.resolveSibling(directory.getFileName() + "-agent.jar");
+        Path controlFile = directory.resolveSibling(directory.getFileName() + "-fault");
+        if (faultControl == null) {
+            try {
+                DiskFaultAgent.writeJar(jar);
+                faultControl = DiskFaultAgent.mapControlFile(controlFile);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot prepare the disk fault agent " + jar, e);
+            }
+        }
+        return "-javaagent:" + jar + "=" + controlFile;
+    }
+
+    private ByteBuffer getFaultControl() {
+        if (faultControl == null) {
+            throw new IllegalStateException("node " + node + " was started without setDiskFaults(true)");
+        }
+        return faultControl;
     }
 
     /** Inverts byteCount bytes of one of {@link #listFiles()}. The node may be running. */

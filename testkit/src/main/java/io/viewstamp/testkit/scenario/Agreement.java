@@ -12,14 +12,14 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** The latest descriptor of each name among several nodes' local states, and how one node's state differs from it. */
-final class Agreement {
+public final class Agreement {
     private static final Comparator<NamespaceStatus> DESCRIPTOR_ORDER =
             Comparator.comparingLong(NamespaceStatus::getGroupId).thenComparingLong(NamespaceStatus::getEpoch);
 
     private final Map<String, NamespaceStatus> latestGroups = new TreeMap<>();
 
     /** A status omits deleted groups, so {@code isDeleted} names those that no node may list. */
-    Agreement(Collection<ClusterStatus> localStates, Predicate<String> isDeleted) {
+    public Agreement(Collection<ClusterStatus> localStates, Predicate<String> isDeleted) {
         for (ClusterStatus state : localStates) {
             for (NamespaceStatus group : Groups.listGroups(state)) {
                 if (!isDeleted.test(group.getName())) {
@@ -37,7 +37,7 @@ final class Agreement {
     }
 
     /** Lists the descriptors that the node lacks, has in an older version, contradicts or should have deleted. */
-    List<String> findDescriptorDifferences(ClusterStatus localState) {
+    public List<String> findDescriptorDifferences(ClusterStatus localState) {
         String node = localState.getReportingNode();
         Map<String, NamespaceStatus> known = Groups.indexByName(localState);
         List<String> differences = new ArrayList<>();
@@ -54,14 +54,14 @@ final class Agreement {
         return differences;
     }
 
-    static List<String> findStaleReplicas(ClusterStatus status) {
+    public static List<String> findStaleReplicas(ClusterStatus status) {
         return status.getNodesList().stream()
                 .filter(node -> node.getStaleGroupIdsCount() > 0)
                 .map(node -> node.getName() + " runs stale replicas of the groups " + node.getStaleGroupIdsList())
                 .toList();
     }
 
-    static List<String> findAbsentNodes(ClusterStatus localState, List<String> nodes) {
+    public static List<String> findAbsentNodes(ClusterStatus localState, List<String> nodes) {
         List<String> alive = localState.getNodesList().stream()
                 .filter(node -> node.getState().equals("alive"))
                 .map(NodeStatus::getName)

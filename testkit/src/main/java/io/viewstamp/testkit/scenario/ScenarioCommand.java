@@ -1,9 +1,11 @@
 package io.viewstamp.testkit.scenario;
 
 import io.viewstamp.testkit.bench.Report;
+import io.viewstamp.testkit.scenario.faults.RandomFaults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,16 +23,26 @@ import picocli.CommandLine.Spec;
 @Command(name = "scenario", description = "Injects faults into a cluster under load and checks every answer.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ScenarioCommand implements Callable<Integer> {
+    private static final String RANDOM_FAULTS = "random-faults";
+
     @Spec
     private CommandSpec spec;
 
     @Parameters(
             paramLabel = "NAME",
-            description = "mass-view-change, recovery-under-load, split-heal, rebalance, catalog-down or node-faults.")
+            description =
+                    "mass-view-change, recovery-under-load, split-heal, random-faults, rebalance, catalog-down or node-faults.")
     private String name;
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
     private long seed = 1;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "D",
+            description = "For random-faults: how long new faults start, without the waits for recovery."
+                    + " Default: 3m, or 10s with --small.")
+    private @Nullable Duration duration;
 
     @Option(names = "--small", description = "Runs a form that fits 2 cores, and enforces no time limits.")
     private boolean small;
@@ -44,11 +56,12 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints the result as one JSON object.")
     private boolean json;
 
-    private static Map<String, Supplier<Scenario>> listScenarios() {
+    private Map<String, Supplier<Scenario>> listScenarios() {
         Map<String, Supplier<Scenario>> scenarios = new TreeMap<>();
         scenarios.put("mass-view-change", MassViewChange::new);
         scenarios.put("recovery-under-load", RecoveryUnderLoad::new);
         scenarios.put("split-heal", SplitHeal::new);
+        scenarios.put(RANDOM_FAULTS, () -> new RandomFaults(duration));
         scenarios.put("rebalance", Rebalance::new);
         scenarios.put("catalog-down", CatalogDown::new);
         scenarios.put("node-faults", NodeFaults::new);
@@ -62,6 +75,9 @@ public final class ScenarioCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(),
                     "scenario=" + name + " is not one of " + listScenarios().keySet());
+        }
+        if (duration != null && !name.equals(RANDOM_FAULTS)) {
+            throw new ParameterException(spec.commandLine(), "--duration applies only to " + RANDOM_FAULTS);
         }
         if (outputDirectory != null && Files.exists(outputDirectory.resolve("history"))) {
             throw new ParameterException(

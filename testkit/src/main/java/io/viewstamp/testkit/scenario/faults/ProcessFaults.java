@@ -1,0 +1,166 @@
+package io.viewstamp.testkit.scenario.faults;
+
+import io.viewstamp.testkit.cluster.DiskFault;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.NodeDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Faults of node processes and their disks. A node has one fault of each of the two classes at a time; a later one
+ * waits. A restart does not wait for the node to listen, so the next fault can hit it during start-up.
+ */
+final class ProcessFaults {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessFaults.class);
+
+    private final List<LocalNode> nodes;
+    private final Map<LocalNode, Lock> processLocks = new HashMap<>();
+    private final Map<LocalNode, Lock> diskLocks = new HashMap<>();
+    private final Map<LocalNode, Path> oldCopies = new ConcurrentHashMap<>();
+
+    /** Pauses each node briefly, to copy its disk. */
+    ProcessFaults(List<LocalNode> nodes) {
+        this.nodes = nodes;
+        for (LocalNode node : nodes) {
+            processLocks.put(node, new ReentrantLock());
+            diskLocks.put(node, new ReentrantLock());
+            node.pause();
+            oldCopies.put(node, node.getDisk().saveCopy());
+            node.resume();
+        }
+    }
+
+    void restartNode(Fault fault) throws InterruptedException {
+        boolean renewCopy = fault.random().nextInt(3) == 0;
+        stopNodes(fault, List.of(fault.chooseElement(nodes)), node -> {
+            if (fault.kind() == FaultKind.REBOOT) {
+                node.deleteRuntimeDirectory();
+            }
+            if (renewCopy && Files.isDirectory(node.getDisk().getDirectory())) {
+                node.getDisk()
+                        .deleteCopy(Objects.requireNonNull(
+                                oldCopies.put(node, node.getDisk().saveCopy())));
+            }
+        });
+    }
+
+    void rebootMultipleNodes(Fault fault) throws InterruptedException {
+        int count = fault.random().nextBoolean() ? nodes.size() : fault.random().nextInt(2, nodes.size());
+        List<LocalNode> chosen = fault.chooseElements(nodes, count);
+        // The order of the nodes is the lock order.
+        stopNodes(fault, nodes.stream().filter(chosen::contains).toList(), LocalNode::deleteRuntimeDirectory);
+    }
+
+    /** Half of these faults keep the runtime directory, whose watermark then proves the loss. */
+    void destroyState(Fault fault, LocalNode target) throws InterruptedException {
+        stopNodes(fault, List.of(target), node -> {
+            if (fault.random().nextBoolean()) {
+                node.deleteRuntimeDirectory();
+            }
+            switch (fault.kind()) {
+                case WIPED_DISK -> node.getDisk().wipe();
+                case OLD_DISK -> node.getDisk().restoreCopy(Objects.requireNonNull(oldCopies.get(node)));
+                default -> corruptFile(fault, node.getDisk());
+            }
+        });
+    }
+
+    void pauseNode(Fault fault) throws InterruptedException {
+        LocalNode node = fault.chooseElement(nodes);
+        Lock lock = Objects.requireNonNull(processLocks.get(node));
+        lock.lock();
+        try {
+            fault.logInjection(node);
+            node.pause();
+            Thread.sleep(fault.duration());
+            node.resume();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void degradeDisk(Fault fault, DiskFault diskFault) throws InterruptedException {
+        LocalNode node = fault.chooseElement(nodes);
+        Lock lock = Objects.requireNonNull(diskLocks.get(node));
+        lock.lock();
+        try {
+            fault.logInjection(node);
+            node.getDisk().setFault(diskFault);
+            Thread.sleep(fault.duration());
+        } finally {
+            node.getDisk().setFault(DiskFault.NONE);
+            lock.unlock();
+        }
+    }
+
+    private void stopNodes(Fault fault, List<LocalNode> targets, Consumer<LocalNode> whileStopped)
+            throws InterruptedException {
+        List<Lock> locks = targets.stream()
+                .map(node -> Objects.requireNonNull(processLocks.get(node)))
+                .toList();
+        locks.forEach(Lock::lock);
+        try {
+            fault.logInjection(targets);
+            targets.parallelStream()
+                    .forEach(fault.kind() == FaultKind.GRACEFUL_RESTART ? LocalNode::terminate : LocalNode::kill);
+            targets.forEach(whileStopped);
+            Thread.sleep(fault.duration());
+            targets.forEach(LocalNode::launch);
+        } finally {
+            locks.forEach(Lock::unlock);
+        }
+    }
+
+    private static void corruptFile(Fault fault, NodeDisk disk) {
+        // The directory is absent if the node was killed again just after a wipe.
+        List<Path> files = Files.isDirectory(disk.getDirectory())
+                ? disk.listFiles().stream()
+                        .filter(file -> disk.getDirectory().equals(file.getParent()))
+                        .filter(file -> file.toFile().length() > 0)
+                        .toList()
+                : List.of();
+        if (files.isEmpty()) {
+            return;
+        }
+        Path file = fault.chooseElement(files);
+        long sizeBytes = file.toFile().length();
+        // Low offsets are preferred, because the end of a preallocated WAL segment is unused.
+        long offset = (long) (sizeBytes * Math.pow(fault.random().nextDouble(), 4));
+        try {
+            switch (fault.random().nextInt(4)) {
+                case 0 -> {
+                    LOG.info("deleting {}", file);
+                    Files.delete(file);
+                }
+                case 1 -> {
+                    LOG.info("truncating {} at offset={}", file, offset);
+                    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                        channel.truncate(offset);
+                    }
+                }
+                default -> {
+                    int byteCount = (int)
+                            Math.min(sizeBytes - offset, 1L << fault.random().nextInt(14));
+                    LOG.info("inverting {} bytes of {} at offset={}", byteCount, file, offset);
+                    disk.corruptFile(file, offset, byteCount);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot corrupt " + file, e);
+        }
+    }
+}
