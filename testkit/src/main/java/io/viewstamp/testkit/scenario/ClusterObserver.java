@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the status from chosen nodes, bypassing the proxy, and waits for conditions on it. Thread-safe. */
 public final class ClusterObserver implements AutoCloseable {
@@ -23,6 +25,8 @@ public final class ClusterObserver implements AutoCloseable {
     public static final StatusRequest LOCAL_STATE =
             StatusRequest.newBuilder().setLocalOnly(true).build();
 
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterObserver.class);
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(15);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
@@ -108,6 +112,7 @@ public final class ClusterObserver implements AutoCloseable {
     public static void waitUntilNoProblems(String description, Duration interval, Supplier<List<String>> findProblems)
             throws InterruptedException {
         long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+        long nextLogNanos = System.nanoTime() + LOG_INTERVAL.toNanos();
         while (true) {
             List<String> problems;
             try {
@@ -118,13 +123,14 @@ public final class ClusterObserver implements AutoCloseable {
             if (problems.isEmpty()) {
                 return;
             }
+            String state = description + "; " + problems.size() + " problems remain, first "
+                    + problems.subList(0, Math.min(problems.size(), MAX_REPORTED_PROBLEMS));
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IllegalStateException("waited %d s for %s; %d problems remain, first %s"
-                        .formatted(
-                                WAIT_TIMEOUT.toSeconds(),
-                                description,
-                                problems.size(),
-                                problems.subList(0, Math.min(problems.size(), MAX_REPORTED_PROBLEMS))));
+                throw new IllegalStateException("waited " + WAIT_TIMEOUT.toSeconds() + " s for " + state);
+            }
+            if (System.nanoTime() - nextLogNanos > 0) {
+                nextLogNanos += LOG_INTERVAL.toNanos();
+                LOG.info("waiting for {}", state);
             }
             Thread.sleep(interval);
         }

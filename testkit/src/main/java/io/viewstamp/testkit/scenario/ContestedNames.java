@@ -3,8 +3,6 @@ package io.viewstamp.testkit.scenario;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.Namespace;
-import io.viewstamp.client.NotAppliedException;
-import io.viewstamp.client.OutcomeUnknownException;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.CreateNamespaceRequest;
@@ -14,9 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Names that both sides of a split try to create and delete. Only the side with the catalog's majority may succeed,
@@ -24,6 +23,7 @@ import java.util.function.Consumer;
  * from a predecessor.
  */
 final class ContestedNames {
+    private static final Logger LOG = LoggerFactory.getLogger(ContestedNames.class);
     private static final String PREFIX = "contested-";
     private static final String CREATED = PREFIX + "created";
     private static final String TRANSIENT = PREFIX + "transient";
@@ -40,9 +40,6 @@ final class ContestedNames {
 
     /** The acknowledged state: the group of each name that exists. */
     private final Map<String, Long> groupIds = new ConcurrentHashMap<>();
-
-    /** Names with a request of unknown outcome, which may still take effect after the heal. */
-    private final Set<String> uncertainNames = ConcurrentHashMap.newKeySet();
 
     ContestedNames(ScenarioRun run, SplitPlan plan) {
         this.run = run;
@@ -104,6 +101,7 @@ final class ContestedNames {
                         () -> getAdmin(catalogSide, SUCCESS_TIMEOUT).deleteNamespace(name),
                         () -> expectFailure("deletion", name, otherSide, admin -> admin.deleteNamespace(name))),
                 Runnable::run);
+        LOG.info("deleted {}", name);
         groupIds.remove(name);
         checkMarker(name, otherSide.getFirst(), false);
     }
@@ -120,6 +118,7 @@ final class ContestedNames {
                         .addAllNodes(members)
                         .build())
                 .getGroupId();
+        LOG.info("created {} with group_id={}", name, groupId);
         groupIds.put(name, groupId);
         run.observer
                 .getClient(catalogSide.getFirst())
@@ -133,10 +132,9 @@ final class ContestedNames {
             call.accept(getAdmin(side, FAILURE_TIMEOUT));
             run.checks.addFailure("the " + request + " of " + name + " through " + side.getFirst()
                     + " succeeded without the majorities that it needs");
-        } catch (OutcomeUnknownException e) {
-            uncertainNames.add(name);
-        } catch (NotAppliedException e) {
-            // The expected answer. The checks after the heal verify that it had no effect.
+        } catch (ViewstampException e) {
+            // Also after a timeout the request must have no effect, because it ended long before the heal.
+            LOG.info("the {} of {} through {} failed as expected: {}", request, name, side.getFirst(), e.getCode());
         }
     }
 
@@ -170,15 +168,11 @@ final class ContestedNames {
             long expected = groupIds.getOrDefault(name, 0L);
             long actual = groups.getOrDefault(name, NamespaceStatus.getDefaultInstance())
                     .getGroupId();
-            if (actual == expected) {
-                checkMarker(name, catalogSide.getFirst(), expected != 0);
-                checkMarker(name, otherSide.getFirst(), expected != 0);
-            } else {
-                run.checks.check(
-                        uncertainNames.contains(name),
-                        name + " has group_id=" + actual + ", but the acknowledged requests left group_id=" + expected);
-            }
+            run.checks.check(
+                    actual == expected,
+                    name + " has group_id=" + actual + ", but the acknowledged requests left group_id=" + expected);
+            checkMarker(name, catalogSide.getFirst(), expected != 0);
+            checkMarker(name, otherSide.getFirst(), expected != 0);
         }
-        run.report.addField("contested_unknown_outcome_count", uncertainNames.size());
     }
 }

@@ -6,9 +6,13 @@ import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,10 +50,7 @@ final class Rebalance implements Scenario {
     }
 
     private void drainNodes(ScenarioRun run) throws InterruptedException {
-        // Consecutive nodes are in different zones, so the zones remain equal in size and balance remains possible.
-        int drainCount = run.size.choose(10, 2);
-        int firstIndex = run.random.nextInt(activeNodes.size() - drainCount + 1);
-        List<String> drained = List.copyOf(activeNodes.subList(firstIndex, firstIndex + drainCount));
+        List<String> drained = chooseDrainedNodes(run);
         LOG.info("draining {}", drained);
         long startNanos = System.nanoTime();
         ScenarioRun.runConcurrently(drained, run.cluster.getAdmin()::drainNode);
@@ -62,6 +63,21 @@ final class Rebalance implements Scenario {
         ScenarioRun.runConcurrently(drained, node -> run.cluster.getNode(node).terminate());
         ScenarioRun.runConcurrently(drained, node -> run.cluster.getAdmin().removeNode(node, false));
         waitUntilBalanced(run, "drain", startNanos, run.size.choose(Duration.ofSeconds(15), Duration.ZERO));
+    }
+
+    /** Takes each node from a largest zone, because groups spread over zones before they balance nodes. */
+    private static List<String> chooseDrainedNodes(ScenarioRun run) {
+        List<LocalNode> remaining = run.shuffleCopy(run.cluster.getNodes());
+        List<String> drained = new ArrayList<>();
+        while (drained.size() < run.size.choose(10, 2)) {
+            Map<String, Long> zoneSizes =
+                    remaining.stream().collect(Collectors.groupingBy(LocalNode::getZone, Collectors.counting()));
+            LocalNode node = Collections.max(
+                    remaining, Comparator.comparingLong(candidate -> zoneSizes.getOrDefault(candidate.getZone(), 0L)));
+            remaining.remove(node);
+            drained.add(node.getName());
+        }
+        return drained;
     }
 
     private void restartNodes(ScenarioRun run) throws InterruptedException {

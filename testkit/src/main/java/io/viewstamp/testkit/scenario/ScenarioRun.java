@@ -140,7 +140,8 @@ public final class ScenarioRun {
 
     /** Runs {@code task} for all elements at once, waits for all, and throws a failure of one of them. */
     public static <T> void runConcurrently(Collection<T> elements, Task<T> task) {
-        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+        try (ExecutorService executor =
+                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
             elements.stream()
                     .map(element -> CompletableFuture.runAsync(() -> runTask(task, element), executor))
                     .toList()
