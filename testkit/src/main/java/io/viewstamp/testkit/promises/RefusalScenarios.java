@@ -1,0 +1,117 @@
+package io.viewstamp.testkit.promises;
+
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.promises.Event.RefusalWindow;
+import io.viewstamp.testkit.proxy.LinkFault;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Builds the situations in which a wrong implementation would answer, and sends requests into them. */
+final class RefusalScenarios {
+    private static final String PROBE_CLIENT = "probe";
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(250);
+
+    private final RunRecord record;
+    private final TestCluster target;
+    private final Random random;
+
+    RefusalScenarios(RunRecord record, TestCluster target, Random random) {
+        this.record = record;
+        this.target = target;
+        this.random = random;
+    }
+
+    /** Cuts off the primary with as many members as still form a minority, together with a connected client. */
+    void isolateMinority(String companionClient) {
+        String namespace = random.nextBoolean() ? TestCluster.FIXED : TestCluster.WIDE;
+        List<String> members = target.getMembers(namespace);
+        List<String> minority = members.subList(0, namespace.equals(TestCluster.WIDE) ? 2 : 1);
+        RecordingNamespace probe = connectProbe(namespace);
+        record.addFault("isolate the minority " + minority + " of " + namespace + " with " + companionClient);
+        target.getProxy()
+                .partition(
+                        Stream.concat(minority.stream(), Stream.of(PROBE_CLIENT, companionClient))
+                                .toList(),
+                        target.getOtherNodeNames(minority));
+        sendProbes(Promise.MINORITY_REFUSES, probe, 6);
+    }
+
+    /**
+     * Lets the primary and one backup acknowledge a write, stops the primary, and takes the write from that backup's
+     * disk. The two backups are then a majority that lacks an acknowledged write.
+     */
+    void loseAcknowledgedState(boolean oldDisk) {
+        LocalCluster cluster = target.getCluster();
+        List<String> members = target.getMembers(TestCluster.FIXED);
+        LocalNode primary = cluster.getNode(members.get(0));
+        LocalNode victim = cluster.getNode(members.get(1));
+        String laggard = members.get(2);
+        boolean reboot = random.nextBoolean();
+        record.addFault("isolate " + laggard + ", write, pause " + primary + ", give " + victim
+                + (oldDisk ? " an old" : " an empty") + " disk, reboot=" + reboot);
+        victim.pause();
+        Path copy = victim.getDisk().saveCopy();
+        victim.resume();
+        RecordingNamespace probe = connectProbe(TestCluster.FIXED);
+        // A reset, unlike a drop, does not deliver the missed messages when the link heals.
+        target.getProxy().setFaultBothWays(List.of(laggard), members.subList(0, 2), LinkFault.RESET);
+        probe.insertKey(Workers.LIVENESS_TIMEOUT).join();
+        boolean sameMembers = Set.copyOf(target.getMembers(TestCluster.FIXED)).equals(Set.copyOf(members));
+        primary.pause();
+        victim.kill();
+        if (oldDisk) {
+            victim.getDisk().restoreCopy(copy);
+        } else {
+            victim.getDisk().wipe();
+        }
+        if (reboot) {
+            victim.deleteRuntimeDirectory();
+        }
+        target.getProxy().heal();
+        victim.start();
+        if (sameMembers) {
+            sendProbes(Promise.RECOVERING_REPLICA_REFUSES, probe, 5);
+            new CommandProbe(record, cluster).probeUnavailableNamespace(TestCluster.FIXED);
+        }
+    }
+
+    /** Moves a namespace to a configuration whose majority is two new members that cannot reach the old ones. */
+    void isolateNewMembers() {
+        List<String> members = target.getMembers(TestCluster.FIXED);
+        List<String> newcomers = new ArrayList<>(target.getOtherNodeNames(members));
+        Collections.shuffle(newcomers, random);
+        List<String> destination = List.of(members.getFirst(), newcomers.get(0), newcomers.get(1));
+        RecordingNamespace probe = connectProbe(TestCluster.FIXED);
+        record.addFault("move " + TestCluster.FIXED + " from " + members + " to unreachable " + destination);
+        target.getProxy().partition(List.of(PROBE_CLIENT, newcomers.get(0), newcomers.get(1)), members);
+        CompletableFuture<Void> move = CompletableFuture.runAsync(
+                () -> target.getCluster().getAdmin().moveNamespace(TestCluster.FIXED, destination),
+                Thread::startVirtualThread);
+        sendProbes(Promise.NEW_REPLICA_REFUSES, probe, 4);
+        target.getProxy().heal();
+        RandomFaults.waitForAdminCall(record, move);
+    }
+
+    private RecordingNamespace connectProbe(String namespace) {
+        RecordingNamespace probe = target.getNamespace(PROBE_CLIENT, namespace);
+        probe.insertKey(Workers.LIVENESS_TIMEOUT).join();
+        return probe;
+    }
+
+    private void sendProbes(Promise promise, RecordingNamespace probe, int roundCount) {
+        long startNanos = record.getNanos();
+        for (int round = 0; round < roundCount; round++) {
+            probe.readKey(KeyWorkload.REGISTERS + 0, PROBE_TIMEOUT);
+            probe.insertKey(PROBE_TIMEOUT).join();
+        }
+        record.addEvent(new RefusalWindow(promise, probe.endCall(startNanos)));
+    }
+}

@@ -1,0 +1,108 @@
+package io.viewstamp.testkit.promises;
+
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.testkit.promises.Event.ShardCallback;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** One worker that repeatedly joins a shard set, writes with its shards' tokens, and leaves. */
+final class ShardWorkload {
+    private static final String SHARD_SET = "routes";
+    private static final int SHARD_COUNT = 12;
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final RunRecord record;
+    private final Workers workers;
+    private final RecordingNamespace namespace;
+
+    /**
+     * A grant lasts until onReleased returns, unless the session's deadline passes first. The witness is a grant of an
+     * uncontended election in the same session: while it is held, no deadline has passed.
+     */
+    private final class Listener implements ShardListener {
+        private final String membershipName = record.createId();
+        private final Map<Integer, GrantSampler> samplers = new ConcurrentHashMap<>();
+        private final Leadership witness;
+
+        Listener(Leadership witness) {
+            this.witness = witness;
+        }
+
+        @Override
+        public void onAcquired(int shard, long token) {
+            record.addEvent(new ShardCallback(membershipName, shard, true));
+            GrantSampler sampler = new GrantSampler(record, namespace, FencingToken.forShard(SHARD_SET, shard, token));
+            sampler.takeSample(witness::isLeader);
+            samplers.put(shard, sampler);
+        }
+
+        @Override
+        public void onReleased(int shard) {
+            record.addEvent(new ShardCallback(membershipName, shard, false));
+            GrantSampler sampler = samplers.remove(shard);
+            if (sampler != null) {
+                if (sampler.takeSample(witness::isLeader)) {
+                    namespace
+                            .putKey(RecordingNamespace.DATA + "shard/" + (100 + shard), sampler.getToken(), TIMEOUT)
+                            .join();
+                    sampler.takeSample(witness::isLeader);
+                }
+                sampler.recordGrant(true, false, Event.NEVER);
+            }
+        }
+
+        void sampleOwnership(ShardMembership membership) {
+            samplers.forEach((shard, sampler) -> sampler.takeSample(() -> membership
+                    .getOwnership(shard)
+                    .filter(grant -> grant.getToken() == sampler.getToken().token())
+                    .isPresent()));
+        }
+    }
+
+    ShardWorkload(RunRecord record, Workers workers, RecordingNamespace namespace) {
+        this.record = record;
+        this.workers = workers;
+        this.namespace = namespace;
+    }
+
+    void runStep(Random random) {
+        try (Session session = namespace.getNamespace().openSession(ElectionWorkload.TTL)) {
+            Optional<Leadership> witness = session.tryCampaign("witness-" + session.getId(), "", TIMEOUT);
+            if (witness.isEmpty()) {
+                return;
+            }
+            Listener listener = new Listener(witness.get());
+            ShardMembership membership =
+                    session.joinShardSet(SHARD_SET, SHARD_COUNT, listener.membershipName, listener);
+            long endNanos = record.getNanos() + TimeUnit.MILLISECONDS.toNanos(random.nextInt(8000));
+            while (workers.isRunning() && record.getNanos() < endNanos) {
+                listener.sampleOwnership(membership);
+                Workers.sleepMillis(5);
+            }
+            membership.leave();
+        }
+    }
+
+    /** Requires that all other workers have ended, so that a new member must receive every shard. */
+    void observeCoverage() {
+        try (Session session = namespace.getNamespace().openSession(Workers.LIVENESS_TIMEOUT.dividedBy(3))) {
+            Listener listener = new Listener(session.campaign("witness-" + session.getId(), ""));
+            try (ShardMembership membership = session.joinShardSet(SHARD_SET, SHARD_COUNT, "last", listener)) {
+                Workers.waitUntil(() -> membership.getOwnedShards().size() == SHARD_COUNT);
+                record.addObservation(
+                        Promise.ALL_SHARDS_OWNED,
+                        "the shard count of the only member",
+                        SHARD_COUNT,
+                        membership.getOwnedShards().size());
+            }
+        }
+    }
+}
