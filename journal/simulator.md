@@ -43,4 +43,9 @@ two catalog primaries had used their reserved blocks of ids out of order. Client
 
 The first three rows and the last were measured before the faults above were added. The defects that no seed finds
 need scripted tests. In 10,000 seeds `INCARNATION_SUPERSEDED` and `GROUP_RECOVERY_FETCHED_EPOCH_START` never occurred.
-Forced recovery, restore, address changes and more than f losses are not simulated.
+Forced recovery, restore and address changes have scripted tests only.
+
+A fifth of the seeds end by wiping f+1 members of one group, which must then answer no read.
+
+A run of 64,000 seeds at ab96443 on 16 machines had five liveness failures (2200278, 2301843, 2302227, 2303783 and
+2603288), each a re-created namespace that clients could not reach. It predates the fix of the group ids above.

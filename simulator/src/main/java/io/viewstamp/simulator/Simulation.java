@@ -1,5 +1,6 @@
 package io.viewstamp.simulator;
 
+import io.viewstamp.replication.Configuration;
 import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.cluster.FaultInjector;
 import io.viewstamp.simulator.runtime.Randomness;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run, determined by its seed. It sets up a cluster and injects faults under load. Then it requires progress, first
- * without faults and then with one node disabled or declared lost, and finally checks the clients' history.
+ * without faults and then with one node disabled or declared lost, and in some runs refusal after more than f
+ * losses. Finally it checks the clients' history.
  */
 public final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
@@ -98,7 +100,28 @@ public final class Simulation {
         awaitProgress("one node disabled", workload::listMissingProgress);
         workload.startFinalReads();
         awaitProgress("final reads", workload::listMissingReads);
+        if (Randomness.drawPercent(random, 20)) {
+            checkRefusalAfterExcessLoss();
+        }
         checkHistory();
+    }
+
+    /** With f+1 disks of a group wiped, no read of it may succeed unless a reconfiguration had already saved it. */
+    private void checkRefusalAfterExcessLoss() {
+        scheduler.printTrace("PHASE more than f losses");
+        String namespace = Randomness.drawElement(random, workload.getNamespaces());
+        long groupId = workload.getGroupId(namespace);
+        Configuration configuration = cluster.getMonitor().getLatestConfiguration(groupId);
+        faults.wipeNodes(Randomness.drawElements(random, configuration.members(), configuration.getQuorumSize()));
+        workload.startFinalReads();
+        scheduler.runFor(8 * Scheduler.SECOND);
+        if (cluster.getMonitor().getLatestConfiguration(groupId).equals(configuration)) {
+            scheduler.incrementCounter("check.refusal_after_excess_loss");
+            if (!workload.areAllReadsMissing(namespace)) {
+                throw new AssertionError(namespace + " answered a read after more than f losses"
+                        + cluster.getMonitor().describeReplicas());
+            }
+        }
     }
 
     private void awaitProgress(String phase, Supplier<List<String>> listMissing) {

@@ -131,6 +131,18 @@ public final class FaultInjector {
         return lost.getName();
     }
 
+    /** Wipes the disks of {@code nodes} regardless of the bound on losses. Those that were running restart. */
+    public void wipeNodes(List<String> nodes) {
+        for (Machine machine : cluster.getMachines()) {
+            if (nodes.contains(machine.getName())) {
+                if (machine.isRunning()) {
+                    machine.stop(random.nextBoolean(), drawMillisAsNanos(random, 20, 2000));
+                }
+                machine.getDisk().wipe();
+            }
+        }
+    }
+
     private void scheduleNextFault(int phase) {
         scheduler.schedule(random.nextLong(2 * meanIntervalNanos), () -> {
             if (active && phase == phaseCount) {

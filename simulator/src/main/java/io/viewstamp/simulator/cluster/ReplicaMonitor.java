@@ -53,10 +53,14 @@ public final class ReplicaMonitor {
         onCommit = commitListener;
     }
 
+    public Configuration getLatestConfiguration(long groupId) {
+        return getGroup(groupId).configurationsByEpoch.lastEntry().getValue();
+    }
+
     /** Describes the members of the group's latest epoch that are not normal in it; empty if there is none. */
     public List<String> listUnrecoveredMembers(long groupId) {
         Group group = getGroup(groupId);
-        Configuration latest = group.configurationsByEpoch.lastEntry().getValue();
+        Configuration latest = getLatestConfiguration(groupId);
         List<String> descriptions = new ArrayList<>();
         for (String member : latest.members()) {
             ReplicaReport report = group.reportsByNode.get(member);

@@ -10,6 +10,7 @@ import io.viewstamp.testkit.history.History;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -206,11 +207,27 @@ public final class Workload {
         for (String namespace : namespaces) {
             KeyActor actor = new KeyActor(reader, "reader", reader.client.getNamespace(namespace), recorder);
             for (String key : KeyActor.KEYS) {
-                String description = "a read of " + key + " in " + namespace;
+                String description = describeRead(key, namespace);
                 missingReads.add(description);
                 reader.retryCall(() -> actor.readKey(key), _ -> missingReads.remove(description));
             }
         }
+    }
+
+    private static String describeRead(String key, String namespace) {
+        return "a read of " + key + " in " + namespace;
+    }
+
+    public boolean areAllReadsMissing(String namespace) {
+        return KeyActor.KEYS.stream().allMatch(key -> missingReads.contains(describeRead(key, namespace)));
+    }
+
+    public List<String> getNamespaces() {
+        return namespaces;
+    }
+
+    public long getGroupId(String namespace) {
+        return Objects.requireNonNull(administrator.getGroupIdsByNamespace().get(namespace));
     }
 
     public List<String> listMissingReads() {
