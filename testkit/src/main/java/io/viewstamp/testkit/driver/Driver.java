@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.driver;
 
 import io.netty.channel.EventLoop;
+import io.viewstamp.testkit.zookeeper.ZooKeeperDriver;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,8 @@ public interface Driver {
     static Driver forSystem(String system) {
         return switch (system) {
             case ViewstampDriver.NAME -> new ViewstampDriver();
-            default -> throw new IllegalArgumentException("system=" + system + " has no driver; available: viewstamp");
+            case ZooKeeperDriver.NAME -> new ZooKeeperDriver();
+            default -> throw new IllegalArgumentException("system=" + system + " has no driver; available: viewstamp, zookeeper");
         };
     }
 

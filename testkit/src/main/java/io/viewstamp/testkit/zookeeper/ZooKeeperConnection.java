@@ -1,0 +1,59 @@
+package io.viewstamp.testkit.zookeeper;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.zookeeper.AsyncCallback.DataCallback;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.proto.GetDataRequest;
+import org.apache.zookeeper.proto.GetDataResponse;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.proto.RequestHeader;
+
+/** ZooKeeper's own client, extended by a read that exposes the reply's zxid, which the history checker needs. */
+@SuppressWarnings("try") // The inherited close method throws InterruptedException.
+final class ZooKeeperConnection extends ZooKeeper {
+    private static final int SESSION_TIMEOUT_MILLIS = 30_000;
+
+    /** The list of 100,000 children exceeds the default of 1 MiB. */
+    private static final int MAX_REPLY_BYTES = 64 * 1024 * 1024;
+
+    private ZooKeeperConnection(String endpoints, ZKClientConfig config) throws IOException {
+        super(endpoints, SESSION_TIMEOUT_MILLIS, _ -> {}, config);
+    }
+
+    static ZooKeeperConnection open(String endpoints) {
+        ZKClientConfig config = new ZKClientConfig();
+        config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
+        config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        try {
+            return new ZooKeeperConnection(endpoints, config);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Pipelines {@code sync} and {@code getData}; without the former, a read may be stale. Fills {@code reply}. */
+    void readLatest(String path, ReplyHeader reply, DataCallback callback) {
+        sync(path, (_, _, _) -> {}, null);
+        cnxn.queuePacket(
+                new RequestHeader(0, ZooDefs.OpCode.getData),
+                reply,
+                new GetDataRequest(path, false),
+                new GetDataResponse(),
+                callback,
+                path,
+                path,
+                null,
+                null);
+    }
+
+    void closeSession() {
+        try {
+            close();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
