@@ -14,7 +14,9 @@ public interface Driver {
         return switch (system) {
             case ViewstampDriver.NAME -> new ViewstampDriver();
             case ZooKeeperDriver.NAME -> new ZooKeeperDriver();
-            default -> throw new IllegalArgumentException("system=" + system + " has no driver; available: viewstamp, zookeeper");
+            default ->
+                throw new IllegalArgumentException(
+                        "system=" + system + " has no driver; available: viewstamp, zookeeper");
         };
     }
 

@@ -96,8 +96,8 @@ public final class PeerCluster implements Driver.Cluster {
     public List<String> getUnexpectedExits() {
         return members.stream()
                 .filter(member -> !member.process().isAlive())
-                .map(member ->
-                        member.name() + " exited with code " + member.process().exitValue() + "; see " + member.logFile())
+                .map(member -> member.name() + " exited with code "
+                        + member.process().exitValue() + "; see " + member.logFile())
                 .toList();
     }
 

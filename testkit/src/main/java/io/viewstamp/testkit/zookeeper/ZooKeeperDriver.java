@@ -63,7 +63,8 @@ public final class ZooKeeperDriver implements Driver {
             for (String endpoint : cluster.getEndpoints()) {
                 ZooKeeperConnection connection = ZooKeeperConnection.open(endpoint);
                 try {
-                    cluster.waitUntilServing(endpoint, () -> connection.getState().isConnected());
+                    cluster.waitUntilServing(
+                            endpoint, () -> connection.getState().isConnected());
                 } finally {
                     connection.closeSession();
                 }
@@ -74,7 +75,8 @@ public final class ZooKeeperDriver implements Driver {
     private static Path writeConfiguration(Path dataDirectory, int id, int clientPort, String servers) {
         try {
             Files.writeString(Files.createDirectories(dataDirectory).resolve("myid"), Integer.toString(id));
-            return Files.writeString(dataDirectory.resolve("zoo.cfg"), """
+            return Files.writeString(
+                    dataDirectory.resolve("zoo.cfg"), """
                     tickTime=2000
                     initLimit=10
                     syncLimit=5
@@ -137,7 +139,8 @@ public final class ZooKeeperDriver implements Driver {
 
         @Override
         public void createNamespace(String name, int replicaCount) {
-            runCall(() -> connection.create("/" + name, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT));
+            runCall(() ->
+                    connection.create("/" + name, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT));
         }
 
         @Override
@@ -150,7 +153,9 @@ public final class ZooKeeperDriver implements Driver {
         public Map<String, GroupPosition> getGroupPositions() {
             Map<String, GroupPosition> positions = new HashMap<>();
             runCall(() -> positions.put(
-                    NAME, new GroupPosition(0, connection.setData("/", new byte[0], -1).getMzxid() >>> Integer.SIZE)));
+                    NAME,
+                    new GroupPosition(
+                            0, connection.setData("/", new byte[0], -1).getMzxid() >>> Integer.SIZE)));
             return positions;
         }
 
