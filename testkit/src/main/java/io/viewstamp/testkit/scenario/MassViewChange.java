@@ -149,6 +149,8 @@ final class MassViewChange implements Scenario {
                 .addField(fault + "_other_view_change_count", disturbed.size());
         run.checks.check(viewChanges.getMin() > 0, "a group kept its view through the " + fault + " of its primary");
         run.checks.checkTiming(
-                disturbed.isEmpty(), "the " + fault + " changed the view or epoch of other groups: " + disturbed);
+                disturbed.isEmpty(),
+                "the " + fault + " changed the view or epoch of " + disturbed.size() + " other groups, first "
+                        + disturbed.subList(0, Math.min(disturbed.size(), 10)));
     }
 }

@@ -2,6 +2,7 @@ package io.viewstamp.testkit.scenario;
 
 import io.viewstamp.testkit.bench.Report;
 import io.viewstamp.testkit.scenario.faults.RandomFaults;
+import io.viewstamp.testkit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,12 @@ public final class ScenarioCommand implements Callable<Integer> {
                     + " Default: 3m, or 10s with --small.")
     private @Nullable Duration duration;
 
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            description = "Offers R operations per second instead of the workload's rate, for a smaller machine.")
+    private @Nullable Double opsPerSecond;
+
     @Option(names = "--small", description = "Runs a form that fits 2 cores, and enforces no time limits.")
     private boolean small;
 
@@ -68,6 +75,15 @@ public final class ScenarioCommand implements Callable<Integer> {
         return scenarios;
     }
 
+    private Workload createWorkload(Scenario scenario, ScenarioSize size) {
+        Workload workload = scenario.adjustWorkload(size.createWorkload(), size);
+        try {
+            return opsPerSecond == null ? workload : workload.withField("ops_per_second", opsPerSecond);
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+        }
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Supplier<Scenario> factory = listScenarios().get(name);
@@ -88,7 +104,9 @@ public final class ScenarioCommand implements Callable<Integer> {
                 .addField("scenario", name)
                 .addField("size", size.name().toLowerCase(Locale.ROOT))
                 .addField("seed", seed);
-        long violationCount = new ScenarioRunner(factory.get(), size, seed, outputDirectory, report).runScenario();
+        Scenario scenario = factory.get();
+        long violationCount = new ScenarioRunner(scenario, size, seed, outputDirectory, report)
+                .runScenario(createWorkload(scenario, size));
         report.print(spec.commandLine().getOut(), json);
         return violationCount == 0 ? 0 : 1;
     }

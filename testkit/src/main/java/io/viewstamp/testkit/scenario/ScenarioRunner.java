@@ -42,8 +42,7 @@ final class ScenarioRunner {
     }
 
     /** Fills the report and returns the number of violations. Throws if the run could not be set up or checked. */
-    long runScenario() throws IOException, InterruptedException {
-        Workload workload = scenario.adjustWorkload(size.createWorkload(), size);
+    long runScenario(Workload workload) throws IOException, InterruptedException {
         LOG.info("starting {} nodes", workload.nodeCount());
         try (LocalCluster cluster = LocalCluster.start(createClusterOptions(workload));
                 ClusterObserver observer = new ClusterObserver(cluster);
@@ -93,6 +92,7 @@ final class ScenarioRunner {
         run.runEvaluations();
         WindowStatistics window = run.load.measureWindow(startNanos, endNanos, _ -> true);
         report.addField("workload", workload.name())
+                .addField("planned_ops_per_s", Math.round(workload.opsPerSecond()))
                 .addDecimal("measured_s", (endNanos - startNanos) / 1e9)
                 .addWindow(window)
                 .addField("lost_grant_count", window.getLostGrantCount());
