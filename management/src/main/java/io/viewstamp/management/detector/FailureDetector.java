@@ -160,7 +160,8 @@ public final class FailureDetector {
             peer.stallStartNanos = nowNanos;
         }
         peer.stalled = stalled;
-        setFailed(peer, stalled, "its disk or an event loop is stalled");
+        boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
+        setFailed(peer, stalled, syncStalled ? "its disk is stalled" : "its event loop is stalled");
         if (peer.requestedNanos > 0 && (previousRequestNanos == 0 || peer.requestedNanos < previousRequestNanos)) {
             sendHeartbeat(peer);
         }

@@ -36,6 +36,7 @@ final class ReplicaLoop {
     private final LongSet deletedGroupIds = new LongOpenHashSet();
     private final LongSet reportedUnknownGroupIds = new LongOpenHashSet();
     private final Set<String> unreachableNodes = new HashSet<>();
+    private final StallMeter stallMeter = new StallMeter();
     private int runningCheckpointCount;
     private long tickCount;
     private boolean storageBacklogged;
@@ -137,9 +138,11 @@ final class ReplicaLoop {
         }
     }
 
-    /** Returns how far this loop's timer is overdue. Any thread may call it. */
+    /** Returns how long this loop has been stuck. Only the control loop may call it. */
     long getStallNanos() {
-        return ticking ? Math.max(0, loop.getNanoTime() - nextTickNanos) : 0;
+        long nowNanos = loop.getNanoTime();
+        return stallMeter.measureStallNanos(
+                loop.getStartedTaskCount(), ticking ? nowNanos - nextTickNanos : 0, nowNanos);
     }
 
     boolean isStorageBacklogged() {

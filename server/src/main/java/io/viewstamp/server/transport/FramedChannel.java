@@ -123,6 +123,7 @@ public final class FramedChannel implements ConnectionHandler {
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) {
+        loop.countStartedTask();
         if (closed || loop.isStopped()) {
             return;
         }

@@ -32,6 +32,7 @@ public final class Loop implements Executor {
     private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
     private final ArrayDeque<FramedChannel> unflushedChannels = new ArrayDeque<>();
     private final Outbox[] outboxes;
+    private final AtomicLong startedTaskCount = new AtomicLong();
     private boolean iterationEndRequested;
     private volatile boolean stopped;
 
@@ -76,6 +77,11 @@ public final class Loop implements Executor {
 
     public long getNanoTime() {
         return runtime.getNanoTime();
+    }
+
+    /** Counts tasks and network events. Any thread may call it. */
+    public long getStartedTaskCount() {
+        return startedTaskCount.getOpaque();
     }
 
     public RandomGenerator getRandom() {
@@ -156,11 +162,16 @@ public final class Loop implements Executor {
         if (stopped) {
             return;
         }
+        countStartedTask();
         try {
             task.run();
         } catch (RuntimeException | Error e) {
             errorHandler.accept(e);
         }
+    }
+
+    void countStartedTask() {
+        startedTaskCount.setOpaque(startedTaskCount.getPlain() + 1);
     }
 
     private void requestIterationEnd() {
