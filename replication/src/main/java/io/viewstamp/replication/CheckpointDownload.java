@@ -20,12 +20,11 @@ final class CheckpointDownload {
     private final String source;
     private final long sizeBytes;
     private final Checkpoints.Receiver receiver;
-    private final RetryTimer retryTimer;
+    private final BulkReplyMonitor monitor;
     private final Map<Long, byte[]> earlyChunks = new HashMap<>();
     private long requestedBytes;
     private long receivedBytes;
     private long writtenBytes;
-    private long progressMillis;
     private boolean failed;
     private @Nullable Runnable replaceStateMachine;
 
@@ -35,8 +34,7 @@ final class CheckpointDownload {
         this.opNumber = opNumber;
         this.sizeBytes = sizeBytes;
         receiver = context.host.getCheckpoints().openReceiver(opNumber);
-        retryTimer = new RetryTimer(context.clock, RETRY_MILLIS, Timeouts.DOWNLOAD_STALL_MILLIS);
-        progressMillis = context.clock.getMillis();
+        monitor = new BulkReplyMonitor(context, source, RETRY_MILLIS);
         context.host.onEvent(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED);
         requestChunks();
     }
@@ -50,7 +48,7 @@ final class CheckpointDownload {
     private void requestChunks() {
         while (requestedBytes < Math.min(sizeBytes, writtenBytes + WINDOW_BYTES)) {
             if (!earlyChunks.containsKey(requestedBytes)) {
-                context.send(source, new GetCheckpointChunk(opNumber, requestedBytes));
+                monitor.sendRequest(new GetCheckpointChunk(opNumber, requestedBytes));
             }
             requestedBytes += CHUNK_BYTES;
         }
@@ -68,8 +66,7 @@ final class CheckpointDownload {
             failed = true;
         } else if (computeChecksum(chunk.bytes()) == chunk.checksum()) {
             earlyChunks.put(offset, chunk.bytes());
-            progressMillis = context.clock.getMillis();
-            retryTimer.reset();
+            monitor.recordProgress();
             writeChunks();
         }
     }
@@ -94,10 +91,10 @@ final class CheckpointDownload {
     /** Retransmits requests. Returns false once the download has failed. */
     boolean tick() {
         if (receivedBytes < sizeBytes) {
-            long silenceMillis = context.clock.getMillisSince(progressMillis);
+            long silenceMillis = monitor.getSilenceMillis();
             failed |= silenceMillis >= Timeouts.DOWNLOAD_STALL_MILLIS
                     || (silenceMillis >= RETRY_MILLIS && !context.host.isReachable(source));
-            if (retryTimer.pollExpired()) {
+            if (monitor.pollLoss()) {
                 requestedBytes = receivedBytes;
                 requestChunks();
             }

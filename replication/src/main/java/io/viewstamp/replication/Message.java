@@ -108,6 +108,16 @@ public sealed interface Message {
         }
     }
 
+    /** Asks whether a reply is still on its way; see {@link BulkReplyMonitor}. */
+    record TransferProbe(long probeId) implements Message {}
+
+    record TransferProbeReply(long probeId, boolean bulk) implements Message {
+        @Override
+        public boolean isBulk() {
+            return bulk;
+        }
+    }
+
     // Reconfiguration (section 7)
 
     /** The learner durably holds the committed log up to {@code commitNumber}. */

@@ -27,6 +27,8 @@ import io.viewstamp.replication.Message.StartView;
 import io.viewstamp.replication.Message.StartViewChange;
 import io.viewstamp.replication.Message.Superseded;
 import io.viewstamp.replication.Message.SuspectPrimary;
+import io.viewstamp.replication.Message.TransferProbe;
+import io.viewstamp.replication.Message.TransferProbeReply;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -146,6 +148,15 @@ public final class MessageCodec {
                 output.writeLong(message.opNumber());
                 output.writeLong(message.sizeBytes());
             }
+            case TransferProbe message -> {
+                output.writeByte(28);
+                output.writeLong(message.probeId());
+            }
+            case TransferProbeReply message -> {
+                output.writeByte(29);
+                output.writeLong(message.probeId());
+                output.writeBoolean(message.bulk());
+            }
             case GetCheckpointChunk message -> {
                 output.writeByte(21);
                 output.writeLong(message.opNumber());
@@ -234,6 +245,8 @@ public final class MessageCodec {
             case 25 -> new StartEpoch(readConfiguration(input));
             case 26 -> new GetEpoch();
             case 27 -> new EpochStarted();
+            case 28 -> new TransferProbe(input.readLong());
+            case 29 -> new TransferProbeReply(input.readLong(), input.readBoolean());
             default -> throw new IOException("unknown replication message type " + type);
         };
     }

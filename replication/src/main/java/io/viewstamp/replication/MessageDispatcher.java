@@ -22,6 +22,8 @@ import io.viewstamp.replication.Message.StartView;
 import io.viewstamp.replication.Message.StartViewChange;
 import io.viewstamp.replication.Message.Superseded;
 import io.viewstamp.replication.Message.SuspectPrimary;
+import io.viewstamp.replication.Message.TransferProbe;
+import io.viewstamp.replication.Message.TransferProbeReply;
 import io.viewstamp.replication.Message.WithIncarnations;
 import io.viewstamp.replication.Metadata.Mode;
 import java.util.Arrays;
@@ -58,6 +60,16 @@ final class MessageDispatcher {
             if (context.download != null) {
                 context.download.onChunk(sender, chunk);
             }
+            return;
+        }
+        if (message instanceof TransferProbeReply reply) {
+            if (context.probingMonitor != null) {
+                context.probingMonitor.onProbeReply(reply);
+            }
+            return;
+        }
+        if (message instanceof TransferProbe probe) {
+            stateSource.onProbe(sender, probe);
             return;
         }
         if (message instanceof GetCheckpointChunk request) {

@@ -26,6 +26,10 @@ final class ReplicaContext {
     @Nullable
     CheckpointDownload download;
 
+    /** The sender of the latest transfer probe. */
+    @Nullable
+    BulkReplyMonitor probingMonitor;
+
     /** False from the start of a recovery until it has chosen its incarnation. */
     boolean incarnationChosen = true;
 

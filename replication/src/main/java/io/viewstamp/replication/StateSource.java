@@ -5,6 +5,8 @@ import io.viewstamp.replication.Message.CheckpointOffer;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.NewState;
+import io.viewstamp.replication.Message.TransferProbe;
+import io.viewstamp.replication.Message.TransferProbeReply;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,6 +59,13 @@ final class StateSource {
         }
         int length = (int) Math.min(CheckpointDownload.CHUNK_BYTES, reader.getSizeBytes() - request.offset());
         reader.read(request.offset(), length, bytes -> sendChunk(node, request, bytes));
+    }
+
+    /** The node still waits for a reply, so its pin must not expire. */
+    void onProbe(String node, TransferProbe probe) {
+        pins.computeIfPresent(node, (_, pin) -> new Pin(pin.opNumber(), pin.reader(), context.clock.getMillis()));
+        context.send(node, new TransferProbeReply(probe.probeId(), false));
+        context.send(node, new TransferProbeReply(probe.probeId(), true));
     }
 
     private void sendChunk(String node, GetCheckpointChunk request, byte[] bytes) {

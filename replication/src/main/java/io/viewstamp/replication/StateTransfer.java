@@ -22,14 +22,13 @@ final class StateTransfer {
     private final long targetOpNumber;
     private final boolean committedOnly;
     private final long id;
-    private final RetryTimer retryTimer;
+    private final BulkReplyMonitor monitor;
 
     /** The entries after {@link #stagedAfterOpNumber}: a commit number of this replica, or a loaded checkpoint. */
     private final List<byte[]> staged = new ArrayList<>();
 
     private long stagedAfterOpNumber;
     private long sourceCommitNumber;
-    private long progressMillis;
     private boolean exhausted;
 
     private StateTransfer(ReplicaContext context, String source, long targetOpNumber, boolean committedOnly) {
@@ -39,9 +38,8 @@ final class StateTransfer {
         this.committedOnly = committedOnly;
         state = context.state;
         id = context.host.getRandom().nextLong();
-        retryTimer = new RetryTimer(context.clock, Timeouts.TRANSFER_RETRY_MILLIS, Timeouts.TRANSFER_STALL_MILLIS);
+        monitor = new BulkReplyMonitor(context, source, Timeouts.TRANSFER_RETRY_MILLIS);
         stagedAfterOpNumber = state.getCommitNumber();
-        progressMillis = context.clock.getMillis();
     }
 
     /** Fetches and executes committed entries up to at least {@code targetOpNumber}. Any replica can be the source. */
@@ -87,7 +85,7 @@ final class StateTransfer {
         if (isComplete() || isDownloading()) {
             return false;
         }
-        long silenceMillis = context.clock.getMillisSince(progressMillis);
+        long silenceMillis = monitor.getSilenceMillis();
         return exhausted
                 || silenceMillis >= timeoutMillis
                 || (silenceMillis >= Timeouts.UNREACHABLE_BACKUP_SILENCE_MILLIS && !context.host.isReachable(source));
@@ -119,13 +117,13 @@ final class StateTransfer {
         }
         CheckpointDownload download = getUsefulDownload();
         if (download == null) {
-            if (retryTimer.pollExpired()) {
+            if (monitor.pollLoss()) {
                 requestEntries();
             }
         } else if (download.isLoaded()) {
             advance();
         } else {
-            progressMillis = context.clock.getMillis();
+            monitor.recordProgress();
         }
     }
 
@@ -154,8 +152,7 @@ final class StateTransfer {
     }
 
     private void advance() {
-        progressMillis = context.clock.getMillis();
-        retryTimer.reset();
+        monitor.recordProgress();
         if (!committedOnly && isComplete()) {
             return;
         }
@@ -175,7 +172,7 @@ final class StateTransfer {
     }
 
     private void requestEntries() {
-        context.send(source, new GetState(id, getStagedOpNumber(), committedOnly));
+        monitor.sendRequest(new GetState(id, getStagedOpNumber(), committedOnly));
     }
 
     /** Replaces the log with the complete log of the view, and becomes normal in that view. */

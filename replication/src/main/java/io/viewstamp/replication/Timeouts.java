@@ -28,6 +28,7 @@ final class Timeouts {
     static final long GROUP_RECOVERY_MILLIS = 2_000;
 
     static final long TRANSFER_RETRY_MILLIS = 200;
+    static final long MAX_TRANSFER_PROBE_MILLIS = 1_000;
     static final long TRANSFER_STALL_MILLIS = 5_000;
 
     /** Long, because all groups share one rate-limited connection. */
