@@ -133,6 +133,25 @@ class RecoveryTest extends ScriptedGroupTest {
         group.assertConverges("w");
     }
 
+    /** C gets no Prepare after the wipe, so only the recovery can give it the entry that it had acknowledged. */
+    @Test
+    void recoveryIncludesAnEntryThatThePrimaryHadNotSyncedWhenItAnswered() {
+        a.diskStalled = true;
+        group.dropRule = packet -> packet.to().equals("B") && packet.is(Message.Prepare.class);
+        group.submit(a, "w");
+        long acknowledgedOpNumber = c.replica.getReport().opNumber();
+
+        group.dropRule = packet -> packet.is(Message.Prepare.class);
+        c.wipe(group.initial);
+        group.run(50);
+        a.diskStalled = false;
+        group.run(200);
+
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
+        assertThat(c.replica.getReport().opNumber()).isEqualTo(acknowledgedOpNumber);
+        group.assertConverges("w");
+    }
+
     @Test
     void rolledBackMemberIgnoresADuplicateStartViewOfAGroupRecovery() {
         group.holdRule = packet -> packet.is(StartView.class) && packet.to().equals("B");

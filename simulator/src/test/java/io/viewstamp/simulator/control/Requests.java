@@ -18,12 +18,12 @@ import io.viewstamp.protocol.Write;
 import java.util.List;
 
 /** Builders of the requests that the control plane's tests send. */
-final class Requests {
+public final class Requests {
     static final String ELECTION = "owner";
 
     private Requests() {}
 
-    static AdminRequest.Builder create(String namespace, String... nodes) {
+    public static AdminRequest.Builder create(String namespace, String... nodes) {
         return AdminRequest.newBuilder()
                 .setCreateNamespace(CreateNamespaceRequest.newBuilder()
                         .setNamespace(namespace)
@@ -49,7 +49,7 @@ final class Requests {
                         .setReplicaCount(replicaCount));
     }
 
-    static AdminRequest.Builder transferPrimary(String namespace, String node) {
+    public static AdminRequest.Builder transferPrimary(String namespace, String node) {
         return AdminRequest.newBuilder()
                 .setTransferPrimary(TransferPrimaryRequest.newBuilder()
                         .setNamespace(namespace)
@@ -89,7 +89,7 @@ final class Requests {
         return request;
     }
 
-    static Request.Builder get(String key) {
+    public static Request.Builder get(String key) {
         return Request.newBuilder().setRange(RangeRequest.newBuilder().setKey(ByteString.copyFromUtf8(key)));
     }
 }

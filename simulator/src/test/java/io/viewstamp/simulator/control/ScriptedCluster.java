@@ -24,6 +24,7 @@ import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.SetBalancerRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.server.NodeIdentity;
+import io.viewstamp.server.NodeOptions;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedClientRuntime;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
@@ -41,14 +42,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Simulated nodes n1, n2, ..., and a client that sends each request to a chosen node, without retries. */
-final class ScriptedCluster {
+public final class ScriptedCluster {
     static final long CLUSTER_ID = 42;
 
-    final Scheduler scheduler = new Scheduler(Boolean.getBoolean("trace") ? System.out : null);
-    final SimulatedNetwork network;
+    public final Scheduler scheduler = new Scheduler(Boolean.getBoolean("trace") ? System.out : null);
+    public final SimulatedNetwork network;
 
     /** Receives the node and the group id whenever a replica starts or changes its status. */
     BiConsumer<String, Long> replicaListener = (_, _) -> {};
+
+    final NodeOptions nodeOptions;
 
     private final NavigableMap<String, ScriptedNode> nodes = new TreeMap<>();
     private final SimulatedClientRuntime client;
@@ -57,6 +60,11 @@ final class ScriptedCluster {
 
     /** Starts the nodes without initializing them. Dead members are not replaced within the duration of a test. */
     ScriptedCluster(int nodeCount, long seed) {
+        this(nodeCount, seed, NodeOptions.DEFAULT);
+    }
+
+    private ScriptedCluster(int nodeCount, long seed, NodeOptions nodeOptions) {
+        this.nodeOptions = nodeOptions;
         random = new SplittableRandom(seed);
         network = new SimulatedNetwork(scheduler, random.split());
         client = new SimulatedClientRuntime(new SimulatedProcess(scheduler, "client", random.split()), network);
@@ -69,8 +77,12 @@ final class ScriptedCluster {
     }
 
     /** Returns an initialized cluster whose balancer is paused, so that groups stay where a test puts them. */
-    static ScriptedCluster startInitialized(int nodeCount, long seed) {
-        ScriptedCluster cluster = new ScriptedCluster(nodeCount, seed);
+    public static ScriptedCluster startInitialized(int nodeCount, long seed) {
+        return startInitialized(nodeCount, seed, NodeOptions.DEFAULT);
+    }
+
+    public static ScriptedCluster startInitialized(int nodeCount, long seed, NodeOptions nodeOptions) {
+        ScriptedCluster cluster = new ScriptedCluster(nodeCount, seed, nodeOptions);
         requireSuccess(cluster.await(cluster.sendInit("n1", CLUSTER_ID, cluster.getNodeNames())));
         cluster.run(
                 "n1",
@@ -89,16 +101,16 @@ final class ScriptedCluster {
         getNode(name).start();
     }
 
-    ScriptedNode getNode(String name) {
+    public ScriptedNode getNode(String name) {
         return nodes.get(name);
     }
 
-    List<String> getNodeNames() {
+    public List<String> getNodeNames() {
         return List.copyOf(nodes.keySet());
     }
 
     /** Cuts {@code side} off from all other nodes; without arguments, heals the partition. */
-    void partition(String... side) {
+    public void partition(String... side) {
         isolatedNodes = List.of(side);
         blockLinks();
     }
@@ -119,15 +131,15 @@ final class ScriptedCluster {
         }
     }
 
-    void runForMillis(long durationMillis) {
+    public void runForMillis(long durationMillis) {
         scheduler.runFor(durationMillis * Scheduler.MILLISECOND);
     }
 
-    long getNowMillis() {
+    public long getNowMillis() {
         return scheduler.getNowNanos() / Scheduler.MILLISECOND;
     }
 
-    void waitUntil(String description, BooleanSupplier condition) {
+    public void waitUntil(String description, BooleanSupplier condition) {
         long deadlineMillis = getNowMillis() + 90_000;
         while (!condition.getAsBoolean()) {
             if (getNowMillis() > deadlineMillis) {
@@ -141,7 +153,7 @@ final class ScriptedCluster {
         }
     }
 
-    Response await(CompletableFuture<Response> response) {
+    public Response await(CompletableFuture<Response> response) {
         assertThat(scheduler.runUntil(response::isDone, 120 * Scheduler.SECOND))
                 .as("the node responds")
                 .isTrue();
@@ -149,7 +161,7 @@ final class ScriptedCluster {
     }
 
     /** Sends one request on a new connection. A closed connection yields OUTCOME_UNKNOWN. */
-    CompletableFuture<Response> send(String node, Request.Builder request) {
+    public CompletableFuture<Response> send(String node, Request.Builder request) {
         CompletableFuture<Response> result = new CompletableFuture<>();
         Request message = request.setId(1).build();
         client.execute(() -> {
@@ -208,7 +220,7 @@ final class ScriptedCluster {
     }
 
     /** Runs a request that must succeed. */
-    AdminResponse run(String node, AdminRequest.Builder request) {
+    public AdminResponse run(String node, AdminRequest.Builder request) {
         return requireSuccess(await(sendAdmin(node, request))).getAdmin();
     }
 
@@ -229,7 +241,7 @@ final class ScriptedCluster {
                 .getStatus();
     }
 
-    NamespaceStatus getStatus(String node, String namespace) {
+    public NamespaceStatus getStatus(String node, String namespace) {
         return run(
                         node,
                         AdminRequest.newBuilder()
@@ -239,7 +251,7 @@ final class ScriptedCluster {
     }
 
     /** Waits until all nodes agree on {@code namespaces}, and every group serves with normal members only. */
-    void waitUntilHealthy(String... namespaces) {
+    public void waitUntilHealthy(String... namespaces) {
         runForMillis(500);
         waitUntil(
                 "all groups are healthy",

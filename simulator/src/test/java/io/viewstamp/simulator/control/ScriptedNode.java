@@ -1,24 +1,29 @@
 package io.viewstamp.simulator.control;
 
+import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeObserver;
-import io.viewstamp.server.NodeOptions;
 import io.viewstamp.simulator.disk.SimulatedDisk;
+import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
 import io.viewstamp.storage.StorageOptions;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** A simulated machine that runs the production node, with faults that a test injects one by one. */
-final class ScriptedNode {
-    final SimulatedDisk disk;
+public final class ScriptedNode {
+    public final SimulatedDisk disk;
 
     private final ScriptedCluster cluster;
     private final NodeIdentity identity;
     private final SplittableRandom random;
+    private final Map<ProtocolEvent, Integer> eventCounts = new EnumMap<>(ProtocolEvent.class);
     private SimulatedProcess process;
+    private SimulatedNodeRuntime runtime;
 
     ScriptedNode(ScriptedCluster cluster, NodeIdentity identity, SplittableRandom random) {
         this.cluster = cluster;
@@ -31,14 +36,19 @@ final class ScriptedNode {
         return process != null;
     }
 
-    void start() {
+    public void start() {
         SimulatedProcess started = new SimulatedProcess(cluster.scheduler, identity.name(), random.split());
-        SimulatedNodeRuntime runtime = new SimulatedNodeRuntime(started, cluster.network, 1);
+        runtime = new SimulatedNodeRuntime(started, cluster.network, 1);
         NodeObserver observer = new NodeObserver() {
             @Override
             public void onReplicaChanged(long groupId, ReplicaReport report) {
                 cluster.scheduler.printTrace("group " + groupId + " " + report);
                 cluster.replicaListener.accept(identity.name(), groupId);
+            }
+
+            @Override
+            public void onProtocolEvent(long groupId, ProtocolEvent event) {
+                eventCounts.merge(event, 1, Integer::sum);
             }
 
             @Override
@@ -55,7 +65,7 @@ final class ScriptedNode {
         };
         Node node = new Node(
                 identity,
-                NodeOptions.DEFAULT,
+                cluster.nodeOptions,
                 new StorageOptions(identity.name(), false, 512, 256 * 1024, 4),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
@@ -67,21 +77,38 @@ final class ScriptedNode {
         });
     }
 
-    void kill() {
+    /** Counts the events of all groups and all runs. */
+    public int countEvents(ProtocolEvent event) {
+        return eventCounts.getOrDefault(event, 0);
+    }
+
+    public void pause(long durationMillis) {
+        process.pause(durationMillis * Scheduler.MILLISECOND);
+    }
+
+    public void stallDisk(long durationMillis) {
+        runtime.stallDisk(durationMillis * Scheduler.MILLISECOND);
+    }
+
+    public void resetConnections() {
+        process.resetConnections(100);
+    }
+
+    public void kill() {
         process.terminate(true);
         process = null;
         disk.unmount();
     }
 
     /** Restarts the machine, so that its replicas must recover. */
-    void reboot() {
+    public void reboot() {
         kill();
         disk.losePower();
         start();
     }
 
     /** Replaces the machine with an empty one of the same name. */
-    void restartEmpty() {
+    public void restartEmpty() {
         if (isRunning()) {
             kill();
         }
@@ -90,7 +117,7 @@ final class ScriptedNode {
         start();
     }
 
-    void restartFrom(SimulatedDisk.Backup backup) {
+    public void restartFrom(SimulatedDisk.Backup backup) {
         kill();
         disk.losePower();
         disk.restoreBackup(backup);

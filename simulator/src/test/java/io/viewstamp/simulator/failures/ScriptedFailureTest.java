@@ -1,0 +1,54 @@
+package io.viewstamp.simulator.failures;
+
+import io.viewstamp.server.NodeOptions;
+import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.statemachine.NamespaceOptions;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Three production nodes and a production client. The seed varies latencies, clock rates and buffer sizes. */
+@ParameterizedClass
+@MethodSource("listSeeds")
+abstract class ScriptedFailureTest {
+    @Parameter
+    long seed;
+
+    ScriptedCluster cluster;
+    ScriptedClient client;
+    String primary;
+    List<String> backups;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("failures.seedCount", 2));
+    }
+
+    void startCluster() {
+        startCluster(NodeOptions.DEFAULT);
+    }
+
+    void startCluster(NodeOptions options) {
+        cluster = ScriptedCluster.startInitialized(3, seed, options);
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        client = new ScriptedClient(cluster, "worker");
+        primary = client.findPrimary();
+        backups = cluster.getNodeNames().stream()
+                .filter(node -> !node.equals(primary))
+                .toList();
+    }
+
+    static NodeOptions createOptions(
+            NamespaceOptions namespace, long minCheckpointLogBytes, long bulkBytesPerSecond, int maxOpenRequests) {
+        NodeOptions defaults = NodeOptions.DEFAULT;
+        return new NodeOptions(
+                namespace,
+                minCheckpointLogBytes,
+                defaults.maxConcurrentCheckpoints(),
+                bulkBytesPerSecond,
+                defaults.maxPeerQueueBytes(),
+                maxOpenRequests,
+                defaults.maxParkMillis());
+    }
+}
