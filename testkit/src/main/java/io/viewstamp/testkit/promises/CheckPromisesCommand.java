@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.promises;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.promises.Event.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,9 @@ public final class CheckPromisesCommand implements Callable<Integer> {
     @Nullable
     Path outputDirectory;
 
+    @Option(names = "--server-argument", paramLabel = "ARGUMENT", description = "Is passed to every node; repeatable.")
+    List<String> serverArguments = new ArrayList<>();
+
     @Option(names = "--json", description = "Prints one result object.")
     boolean json;
 
@@ -49,7 +53,12 @@ public final class CheckPromisesCommand implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     new CommandLine(this), "--nodes=" + nodeCount + " must be at least " + MIN_NODE_COUNT);
         }
-        RunRecord record = PromiseRun.recordRun(seed, nodeCount, duration, true, outputDirectory);
+        ClusterOptions options =
+                new ClusterOptions(nodeCount).addServerArguments(serverArguments.toArray(String[]::new));
+        if (outputDirectory != null) {
+            options.setLogDirectory(outputDirectory);
+        }
+        RunRecord record = PromiseRun.recordRun(seed, options, duration, true);
         if (outputDirectory != null) {
             record.writeFile(outputDirectory.resolve("record.jsonl"));
         }

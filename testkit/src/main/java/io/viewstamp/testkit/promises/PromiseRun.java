@@ -1,18 +1,17 @@
 package io.viewstamp.testkit.promises;
 
 import io.viewstamp.client.Namespace;
+import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.Read;
 import io.viewstamp.testkit.promises.Event.ReadKind;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +37,9 @@ final class PromiseRun {
      *
      * @param forcedRecovery adds a minute, which the first grant after a forced recovery has to wait
      */
-    static RunRecord recordRun(
-            long seed, int nodeCount, Duration faultDuration, boolean forcedRecovery, @Nullable Path logDirectory) {
+    static RunRecord recordRun(long seed, ClusterOptions options, Duration faultDuration, boolean forcedRecovery) {
         RunRecord record = new RunRecord();
-        try (TestCluster target = new TestCluster(record, nodeCount, logDirectory)) {
+        try (TestCluster target = new TestCluster(record, options)) {
             target.createNamespaces();
             PromiseRun run = new PromiseRun(record, target, seed);
             run.runPhase("faults under load", () -> {

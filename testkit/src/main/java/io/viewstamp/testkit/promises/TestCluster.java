@@ -11,14 +11,12 @@ import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.Write;
 import io.viewstamp.testkit.proxy.FaultProxy;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The cluster of a run with its clients, and the steps that faults and scenarios share. For the fault thread only. */
 final class TestCluster implements AutoCloseable {
@@ -39,16 +37,11 @@ final class TestCluster implements AutoCloseable {
     private final Map<List<String>, RecordingNamespace> namespaces = new HashMap<>();
     private final Map<String, Long> groupIds = new HashMap<>();
 
-    TestCluster(RunRecord record, int nodeCount, @Nullable Path logDirectory) {
+    TestCluster(RunRecord record, ClusterOptions options) {
         this.record = record;
-        ClusterOptions options = new ClusterOptions(nodeCount)
-                .setProxied(true)
+        cluster = LocalCluster.start(options.setProxied(true)
                 .setReplacementTimeout(REPLACEMENT_TIMEOUT)
-                .setTimeout(Workers.LIVENESS_TIMEOUT);
-        if (logDirectory != null) {
-            options.setLogDirectory(logDirectory);
-        }
-        cluster = LocalCluster.start(options);
+                .setTimeout(Workers.LIVENESS_TIMEOUT));
     }
 
     void createNamespaces() {
