@@ -33,8 +33,8 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     /** The key as this call wrote it; null before that. */
     private @Nullable KeyValue candidate;
 
-    /** False while the key may belong to an earlier call that succeeded. */
-    private boolean mayWithdraw;
+    /** The candidate that this call waits for; null before the first wait. */
+    private @Nullable KeyValue predecessor;
 
     QueueHandler(ServerCall<Q, R> call, Keyspace keyspace) {
         super(call, keyspace);
@@ -67,7 +67,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 keyspace.execute(Command.newBuilder().setTxn(txn)),
                 result -> {
                     candidate = result.getTxn().getResults(1).getRange().getKeyValues(0);
-                    mayWithdraw = candidate.getVersion() == 1;
+
                     if (isEnded()) {
                         withdrawCandidate();
                     } else {
@@ -96,10 +96,9 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
             if (predecessors.isEmpty()) {
                 completeCall(createResponse(keyspace.createHeader(state.getRevision()), name, own));
             } else {
-                mayWithdraw = true;
+                predecessor = predecessors.getFirst();
                 waitForChange(List.of(
-                        selectDeletion(predecessors.getFirst(), state.getRevision()),
-                        selectDeletion(own, state.getRevision())));
+                        selectDeletion(predecessor, state.getRevision()), selectDeletion(own, state.getRevision())));
             }
         });
     }
@@ -112,14 +111,24 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
         }
     }
 
+    /** Deletes the key only if no other call with the same lease can have been told that it is first. */
     private void withdrawCandidate() {
-        if (candidate == null || !mayWithdraw) {
+        if (candidate == null) {
             return;
         }
         TxnRequest.Builder txn = TxnRequest.newBuilder()
                 .addCompares(Compare.newBuilder().setKey(candidate.getKey()).setModRevision(candidate.getModRevision()))
                 .addSuccess(TxnOperation.newBuilder()
                         .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(candidate.getKey())));
+        boolean isShared = candidate.getVersion() > 1;
+        if (isShared) {
+            if (predecessor == null) {
+                return;
+            }
+            txn.addCompares(Compare.newBuilder()
+                    .setKey(predecessor.getKey())
+                    .setCreateRevision(predecessor.getCreateRevision()));
+        }
         long lease = candidate.getSessionId();
         Futures.onCompletion(
                 keyspace.execute(Command.newBuilder().setTxn(txn)),

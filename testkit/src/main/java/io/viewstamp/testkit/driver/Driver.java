@@ -2,6 +2,8 @@ package io.viewstamp.testkit.driver;
 
 import io.netty.channel.EventLoop;
 import io.viewstamp.testkit.zookeeper.ZooKeeperDriver;
+import io.viewstamp.testkit.etcd.EtcdDriver;
+import io.viewstamp.testkit.etcd.ViewstampEtcdDriver;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,9 +16,12 @@ public interface Driver {
         return switch (system) {
             case ViewstampDriver.NAME -> new ViewstampDriver();
             case ZooKeeperDriver.NAME -> new ZooKeeperDriver();
+            case ViewstampEtcdDriver.NAME -> new ViewstampEtcdDriver();
+            case EtcdDriver.NAME -> new EtcdDriver(false);
+            case EtcdDriver.SHARDED_NAME -> new EtcdDriver(true);
             default ->
-                throw new IllegalArgumentException(
-                        "system=" + system + " has no driver; available: viewstamp, zookeeper");
+                throw new IllegalArgumentException("system=" + system
+                        + " has no driver; available: viewstamp, viewstamp-etcd, etcd, etcd-sharded, zookeeper");
         };
     }
 

@@ -12,14 +12,19 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Viewstamp through its Java client. */
-final class ViewstampDriver implements Driver {
-    static final String NAME = "viewstamp";
+public final class ViewstampDriver implements Driver {
+    public static final String NAME = "viewstamp";
 
     private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
     private static final int HEAP_MEGABYTES_PER_LOOP = 1024;
 
     @Override
     public Cluster startCluster(Layout layout) {
+        LocalCluster cluster = LocalCluster.start(createOptions(layout));
+        return new ClusterAdapter(cluster, cluster.getEndpoints());
+    }
+
+    public static ClusterOptions createOptions(Layout layout) {
         List<List<Integer>> cores = layout.coresByNode();
         int loopCount = cores.isEmpty() ? 1 : cores.getFirst().size();
         ClusterOptions options = new ClusterOptions(layout.nodeCount())
@@ -31,7 +36,7 @@ final class ViewstampDriver implements Driver {
             options.setCpuLists(
                     node -> cores.get(node).stream().map(String::valueOf).collect(Collectors.joining(",")));
         }
-        return new ClusterAdapter(LocalCluster.start(options));
+        return options;
     }
 
     @Override
@@ -54,10 +59,10 @@ final class ViewstampDriver implements Driver {
                 .build());
     }
 
-    private record ClusterAdapter(LocalCluster cluster) implements Cluster {
+    public record ClusterAdapter(LocalCluster cluster, List<String> endpoints) implements Cluster {
         @Override
         public List<String> getEndpoints() {
-            return cluster.getEndpoints();
+            return endpoints;
         }
 
         @Override

@@ -60,6 +60,9 @@ public final class ScenarioCommand implements Callable<Integer> {
             description = "Keeps the node logs here, and the history if it has a violation.")
     private @Nullable Path outputDirectory;
 
+    @Option(names = "--etcd-api", description = "Sends the load through the nodes' etcd API.")
+    private boolean etcdApi;
+
     @Option(names = "--json", description = "Prints the result as one JSON object.")
     private boolean json;
 
@@ -103,9 +106,10 @@ public final class ScenarioCommand implements Callable<Integer> {
         Report report = new Report()
                 .addField("scenario", name)
                 .addField("size", size.name().toLowerCase(Locale.ROOT))
+                .addField("api", etcdApi ? "etcd" : "native")
                 .addField("seed", seed);
         Scenario scenario = factory.get();
-        long violationCount = new ScenarioRunner(scenario, size, seed, outputDirectory, report)
+        long violationCount = new ScenarioRunner(scenario, size, seed, etcdApi, outputDirectory, report)
                 .runScenario(createWorkload(scenario, size));
         report.print(spec.commandLine().getOut(), json);
         return violationCount == 0 ? 0 : 1;

@@ -5,6 +5,7 @@ import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.etcd.ViewstampEtcdDriver;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.LoadSettings;
 import io.viewstamp.testkit.load.WindowStatistics;
@@ -29,14 +30,22 @@ final class ScenarioRunner {
     private final Scenario scenario;
     private final ScenarioSize size;
     private final long seed;
+    private final boolean etcdApi;
     private final @Nullable Path outputDirectory;
     private final Report report;
 
     /** {@code outputDirectory} keeps the node logs, and the history if that has a violation. */
-    ScenarioRunner(Scenario scenario, ScenarioSize size, long seed, @Nullable Path outputDirectory, Report report) {
+    ScenarioRunner(
+            Scenario scenario,
+            ScenarioSize size,
+            long seed,
+            boolean etcdApi,
+            @Nullable Path outputDirectory,
+            Report report) {
         this.scenario = scenario;
         this.size = size;
         this.seed = seed;
+        this.etcdApi = etcdApi;
         this.outputDirectory = outputDirectory;
         this.report = report;
     }
@@ -58,7 +67,8 @@ final class ScenarioRunner {
     }
 
     private ClusterOptions createClusterOptions(Workload workload) {
-        ClusterOptions options = new ClusterOptions(workload.nodeCount()).setHeapMegabytes(size.choose(1024, 256));
+        ClusterOptions options =
+                new ClusterOptions(workload.nodeCount()).setEtcdApi(etcdApi).setHeapMegabytes(size.choose(1024, 256));
         if (size == ScenarioSize.SMALL) {
             options.addJvmOptions(SMALL_JVM_OPTIONS.toArray(String[]::new));
         }
@@ -70,8 +80,12 @@ final class ScenarioRunner {
     }
 
     private LoadSettings createLoadSettings(Workload workload, LocalCluster cluster) {
-        LoadSettings settings = LoadSettings.create(workload, cluster.getEndpoints(), seed)
+        LoadSettings settings = LoadSettings.create(
+                        workload, etcdApi ? ViewstampEtcdDriver.listEndpoints(cluster) : cluster.getEndpoints(), seed)
                 .withJvmOptions(size.choose(List.of(), SMALL_JVM_OPTIONS));
+        if (etcdApi) {
+            return settings.withTarget(ViewstampEtcdDriver.NAME, settings.namespacePrefix());
+        }
         Map<String, String> directAddresses = cluster.getNodes().stream()
                 .collect(Collectors.toMap(LocalNode::getAddress, LocalNode::getDirectAddress));
         return scenario.isLoadProxied() ? settings : settings.withAddressTranslations(directAddresses);

@@ -1,0 +1,151 @@
+package io.viewstamp.testkit.etcd;
+
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.testkit.driver.DriverSession;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A lease that is kept alive, and its grants from etcd's Election service. */
+final class EtcdDriverSession implements DriverSession {
+    /** The native client's share of the TTL, after its margin for clock drift. */
+    private static final double USABLE_TTL_FRACTION = 0.9;
+
+    private final EtcdDriverNamespace namespace;
+    private final long leaseId;
+    private final Duration ttl;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    /** The latest grant of each election. Its key must be gone before the next campaign, which would adopt it. */
+    private final Map<String, ElectionGrant> grants = new HashMap<>();
+
+    private long deadlineNanos;
+
+    private EtcdDriverSession(EtcdDriverNamespace namespace, Etcd.LeaseResponse lease) {
+        this.namespace = namespace;
+        this.leaseId = lease.getId();
+        this.ttl = Duration.ofSeconds(lease.getTtlSeconds());
+    }
+
+    static DriverSession start(EtcdDriverNamespace namespace, Etcd.LeaseResponse lease, long sendNanos) {
+        EtcdDriverSession session = new EtcdDriverSession(namespace, lease);
+        session.extendDeadline(sendNanos);
+        return session;
+    }
+
+    /**
+     * The checker takes a token for the revision of its grant. The key's create revision is that of the campaign's
+     * start, so the token is the revision at which the server saw that key first in its queue.
+     */
+    @Override
+    public CompletableFuture<Grant> campaign(String election) {
+        ElectionGrant previous = grants.get(election);
+        Etcd.CampaignRequest request = Etcd.CampaignRequest.newBuilder()
+                .setName(namespace.encodeElection(election))
+                .setLease(leaseId)
+                .build();
+        return (previous == null ? CompletableFuture.<Void>completedFuture(null) : previous.resign())
+                .thenCompose(_ -> namespace.sendRequest(EtcdMethods.CAMPAIGN, request, null))
+                .thenApply(response -> {
+                    ElectionGrant grant = new ElectionGrant(response);
+                    grants.put(election, grant);
+                    namespace.leaderKeys.put(
+                            new EtcdDriverNamespace.GrantId(election, grant.getToken()), response.getLeader());
+                    endGrantsIfOverdue();
+                    return grant;
+                });
+    }
+
+    @Override
+    public CompletableFuture<Void> whenEnded() {
+        return ended;
+    }
+
+    private void extendDeadline(long sendNanos) {
+        deadlineNanos = sendNanos + (long) (USABLE_TTL_FRACTION * ttl.toNanos());
+        namespace.client.schedule(this::renewLease, sendNanos + ttl.toNanos() / 3 - System.nanoTime());
+        namespace.client.schedule(this::endGrantsIfOverdue, deadlineNanos - System.nanoTime());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+    private void renewLease() {
+        long sendNanos = System.nanoTime();
+        namespace
+                .sendRequest(
+                        EtcdMethods.LEASE_KEEP_ALIVE,
+                        Etcd.LeaseId.newBuilder().setId(leaseId).build(),
+                        ttl.dividedBy(6))
+                .whenComplete((renewal, error) -> {
+                    endGrantsIfOverdue();
+                    if (error != null) {
+                        namespace.client.scheduleRetry(this::renewLease);
+                    } else if (renewal.getTtlSeconds() > 0) {
+                        extendDeadline(sendNanos);
+                    } else {
+                        // The deadline stays, so that the checker notices a lease that ended before it.
+                        ended.completeExceptionally(new IllegalStateException("lease=" + leaseId + " has expired"));
+                    }
+                });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A resignation is repeated until it succeeds.
+    private void endGrantsIfOverdue() {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+            List.copyOf(grants.values()).forEach(ElectionGrant::resign);
+        }
+    }
+
+    private final class ElectionGrant implements Grant {
+        private final Etcd.CampaignResponse response;
+        private final CompletableFuture<Long> endNanos = new CompletableFuture<>();
+        private final CompletableFuture<Void> resigned = new CompletableFuture<>();
+
+        ElectionGrant(Etcd.CampaignResponse response) {
+            this.response = response;
+        }
+
+        @Override
+        public long getToken() {
+            return response.getHeader().getRevision();
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return endNanos.getNow(deadlineNanos);
+        }
+
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // The future never fails.
+        public void onLost(Runnable callback) {
+            endNanos.thenRun(callback);
+        }
+
+        @Override
+        public CompletableFuture<Void> resign() {
+            if (endNanos.complete(Math.min(deadlineNanos, System.nanoTime()))) {
+                sendResignation();
+            }
+            return resigned;
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+        private void sendResignation() {
+            namespace
+                    .sendRequest(
+                            EtcdMethods.RESIGN,
+                            Etcd.ResignRequest.newBuilder()
+                                    .setLeader(response.getLeader())
+                                    .build())
+                    .whenComplete((_, error) -> {
+                        if (error == null) {
+                            resigned.complete(null);
+                        } else {
+                            namespace.client.scheduleRetry(this::sendResignation);
+                        }
+                    });
+        }
+    }
+}
