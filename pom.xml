@@ -163,6 +163,11 @@
         <version>1.5.1</version>
       </dependency>
       <dependency>
+        <groupId>io.etcd</groupId>
+        <artifactId>jetcd-core</artifactId>
+        <version>0.8.6</version>
+      </dependency>
+      <dependency>
         <groupId>net.jqwik</groupId>
         <artifactId>jqwik</artifactId>
         <version>1.9.3</version>
@@ -285,6 +290,13 @@
         <spotless.check.skip>true</spotless.check.skip>
         <analysis.main>-proc:none</analysis.main>
       </properties>
+    </profile>
+    <!-- Also builds the Java example, a project of its own, against this checkout's client. -->
+    <profile>
+      <id>examples</id>
+      <modules>
+        <module>examples/java</module>
+      </modules>
     </profile>
     <!-- The formatter runs inside Maven's JVM and parses Java 25 only there. -->
     <profile>

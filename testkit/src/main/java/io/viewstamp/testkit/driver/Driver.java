@@ -1,9 +1,9 @@
 package io.viewstamp.testkit.driver;
 
 import io.netty.channel.EventLoop;
-import io.viewstamp.testkit.zookeeper.ZooKeeperDriver;
 import io.viewstamp.testkit.etcd.EtcdDriver;
 import io.viewstamp.testkit.etcd.ViewstampEtcdDriver;
+import io.viewstamp.testkit.zookeeper.ZooKeeperDriver;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

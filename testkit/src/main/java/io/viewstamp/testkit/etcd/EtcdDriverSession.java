@@ -38,7 +38,7 @@ final class EtcdDriverSession implements DriverSession {
 
     /**
      * The checker takes a token for the revision of its grant. The key's create revision is that of the campaign's
-     * start, so the token is the revision at which the server saw that key first in its queue.
+     * start, so the token is the revision of a read that finds the key after the campaign has succeeded.
      */
     @Override
     public CompletableFuture<Grant> campaign(String election) {
@@ -49,11 +49,22 @@ final class EtcdDriverSession implements DriverSession {
                 .build();
         return (previous == null ? CompletableFuture.<Void>completedFuture(null) : previous.resign())
                 .thenCompose(_ -> namespace.sendRequest(EtcdMethods.CAMPAIGN, request, null))
-                .thenApply(response -> {
-                    ElectionGrant grant = new ElectionGrant(response);
+                .thenCompose(response -> confirmGrant(election, response.getLeader()));
+    }
+
+    private CompletableFuture<Grant> confirmGrant(String election, Etcd.LeaderKey leader) {
+        return namespace
+                .sendRequest(
+                        EtcdMethods.RANGE,
+                        Etcd.RangeRequest.newBuilder().setKey(leader.getKey()).build())
+                .thenApply(range -> {
+                    if (range.getKvsCount() == 0 || range.getKvs(0).getCreateRevision() != leader.getCreateRevision()) {
+                        throw new IllegalStateException("the grant of election=" + election + " has already ended");
+                    }
+                    ElectionGrant grant =
+                            new ElectionGrant(leader, range.getHeader().getRevision());
                     grants.put(election, grant);
-                    namespace.leaderKeys.put(
-                            new EtcdDriverNamespace.GrantId(election, grant.getToken()), response.getLeader());
+                    namespace.leaderKeys.put(new EtcdDriverNamespace.GrantId(election, grant.getToken()), leader);
                     endGrantsIfOverdue();
                     return grant;
                 });
@@ -99,17 +110,19 @@ final class EtcdDriverSession implements DriverSession {
     }
 
     private final class ElectionGrant implements Grant {
-        private final Etcd.CampaignResponse response;
+        private final Etcd.LeaderKey leader;
+        private final long token;
         private final CompletableFuture<Long> endNanos = new CompletableFuture<>();
         private final CompletableFuture<Void> resigned = new CompletableFuture<>();
 
-        ElectionGrant(Etcd.CampaignResponse response) {
-            this.response = response;
+        ElectionGrant(Etcd.LeaderKey leader, long token) {
+            this.leader = leader;
+            this.token = token;
         }
 
         @Override
         public long getToken() {
-            return response.getHeader().getRevision();
+            return token;
         }
 
         @Override
@@ -136,9 +149,7 @@ final class EtcdDriverSession implements DriverSession {
             namespace
                     .sendRequest(
                             EtcdMethods.RESIGN,
-                            Etcd.ResignRequest.newBuilder()
-                                    .setLeader(response.getLeader())
-                                    .build())
+                            Etcd.ResignRequest.newBuilder().setLeader(leader).build())
                     .whenComplete((_, error) -> {
                         if (error == null) {
                             resigned.complete(null);

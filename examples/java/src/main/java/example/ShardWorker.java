@@ -1,0 +1,92 @@
+package example;
+
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.OutcomeUnknownException;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.SessionEndedException;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.UnavailableException;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.ViewstampException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Owns a fair share of a shard set, through the native client. See the README of the examples. */
+public final class ShardWorker implements ShardListener {
+    private static final long STEP_INTERVAL_MILLIS = 250;
+
+    private final Namespace namespace;
+    private final String workerName;
+    private final String setName;
+    private final Map<Integer, Long> tokensByShard = new ConcurrentHashMap<>();
+
+    private ShardWorker(Namespace namespace, String workerName, String setName) {
+        this.namespace = namespace;
+        this.workerName = workerName;
+        this.setName = setName;
+    }
+
+    public static void main(String[] args) throws InterruptedException {
+        if (args.length < 2) {
+            System.err.println("usage: ShardWorker ENDPOINTS WORKER_NAME [SET [SHARD_COUNT [TTL_SECONDS]]]");
+            System.exit(2);
+        }
+        String setName = args.length > 2 ? args[2] : "routes";
+        int shardCount = args.length > 3 ? Integer.parseInt(args[3]) : 6;
+        Duration ttl = Duration.ofSeconds(args.length > 4 ? Long.parseLong(args[4]) : 10);
+
+        ViewstampClient client = ViewstampClient.connect(args[0]);
+        // Closing releases the shards, so that other workers get them without waiting for the TTL.
+        Runtime.getRuntime().addShutdownHook(new Thread(client::close));
+        ShardWorker worker = new ShardWorker(client.getNamespace("default"), args[1], setName);
+        while (true) {
+            try {
+                worker.runSession(shardCount, ttl);
+            } catch (UnavailableException | OutcomeUnknownException | SessionEndedException e) {
+                System.err.println("opening a new session after " + e);
+                Thread.sleep(STEP_INTERVAL_MILLIS);
+            }
+        }
+    }
+
+    private void runSession(int shardCount, Duration ttl) throws InterruptedException {
+        try (Session session = namespace.openSession(ttl)) {
+            session.joinShardSet(setName, shardCount, workerName, this);
+            while (session.isOpen()) {
+                tokensByShard.keySet().forEach(this::processShard);
+                Thread.sleep(STEP_INTERVAL_MILLIS);
+            }
+        }
+    }
+
+    @Override
+    public void onAcquired(int shard, long token) {
+        tokensByShard.put(shard, token);
+        System.out.println("acquired shard=" + shard + " token=" + token);
+    }
+
+    /** Synchronized with the work: the shard moves only after this method has returned. */
+    @Override
+    public synchronized void onReleased(int shard) {
+        tokensByShard.remove(shard);
+        System.out.println("released shard=" + shard);
+    }
+
+    /** Replace this with real work. Pass the token to every other system that the work changes. */
+    private synchronized void processShard(int shard) {
+        Long token = tokensByShard.get(shard);
+        if (token == null) {
+            return;
+        }
+        try {
+            namespace
+                    .withFence(FencingToken.forShard(setName, shard, token))
+                    .put(setName + "/progress/" + shard, workerName + " " + token);
+        } catch (ViewstampException e) {
+            // After a FencedException the shard has another owner, and onReleased follows.
+            System.err.println("shard=" + shard + " made no confirmed progress: " + e);
+        }
+    }
+}

@@ -1,0 +1,321 @@
+package io.viewstamp.testkit.etcd;
+
+import static io.viewstamp.testkit.etcd.BlockingEtcdClient.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.etcd.BlockingEtcdClient.WatchStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+
+/** What no comparison with etcd can check: large responses, flow control, progress, waiting calls and node failures. */
+@Timeout(300)
+class EtcdProtocolTest {
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+    private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[600_000]);
+
+    private static LocalCluster cluster;
+
+    private String namespace;
+    private LocalNode primary;
+
+    /** Connected to a backup. */
+    private BlockingEtcdClient client;
+
+    private LocalNode clientNode;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.start(new ClusterOptions(3).setEtcdApi(true).addJvmOptions("-XX:TieredStopAtLevel=1"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        try (LocalCluster _ = cluster) {
+            assertThat(cluster.getUnexpectedExits()).isEmpty();
+        }
+    }
+
+    @BeforeEach
+    void createNamespace(TestInfo test) {
+        namespace = test.getTestMethod().orElseThrow().getName().substring(0, 24);
+        cluster.createNamespace(namespace, 3);
+        primary = cluster.findPrimary(namespace);
+        clientNode = cluster.getNodes().stream()
+                .filter(node -> !node.equals(primary))
+                .findFirst()
+                .orElseThrow();
+        client = new BlockingEtcdClient(clientNode.getEtcdAddress(), namespace);
+    }
+
+    @AfterEach
+    void closeClient() {
+        client.close();
+    }
+
+    @Test
+    void rangeBeyondNativePageIsCompleteOrFails() {
+        List<ByteString> keys =
+                IntStream.range(0, 9).mapToObj(index -> toBytes("k" + index)).toList();
+        keys.forEach(key -> client.put(key.toStringUtf8(), LARGE_VALUE));
+        Etcd.RangeRequest all = Etcd.RangeRequest.newBuilder()
+                .setKey(ZERO_BYTE)
+                .setRangeEnd(ZERO_BYTE)
+                .build();
+
+        Etcd.RangeResponse ascending = client.call(EtcdMethods.RANGE, all);
+        assertThat(ascending.getKvsList()).map(Etcd.KeyValue::getKey).isEqualTo(keys);
+        assertThat(ascending.getMore()).isFalse();
+        Etcd.RangeResponse descending = client.call(
+                EtcdMethods.RANGE,
+                all.toBuilder()
+                        .setSortOrder(Etcd.RangeRequest.SortOrder.DESCEND)
+                        .setLimit(7)
+                        .build());
+        assertThat(descending.getKvsList())
+                .map(Etcd.KeyValue::getKey)
+                .isEqualTo(keys.reversed().subList(0, 7));
+        assertThat(descending.getMore()).isTrue();
+        assertThat(descending.getCount()).isEqualTo(9);
+
+        Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
+                .addSuccess(Etcd.RequestOp.newBuilder()
+                        .setPut(Etcd.PutRequest.newBuilder().setKey(toBytes("new"))))
+                .addSuccess(Etcd.RequestOp.newBuilder().setRange(all))
+                .build();
+        assertThatThrownBy(() -> client.call(EtcdMethods.TXN, txn))
+                .hasMessageContaining("RESOURCE_EXHAUSTED: the response exceeds");
+        assertThat(getNativeNamespace().get("new")).isEmpty();
+        assertThatThrownBy(() -> client.put("k", ByteString.copyFrom(new byte[1_600_000])))
+                .hasMessageEndingWith("etcdserver: request is too large");
+    }
+
+    @Test
+    void progressSeparatesEarlierFromLaterEvents() {
+        int writeCount = 1500;
+        try (WatchStream stream = client.openWatchStream()) {
+            List<CompletableFuture<?>> writes = new ArrayList<>();
+            long[] nextRevisions = {2, 2, 2};
+            long progressRevision = 0;
+            int createdCount = 0;
+            stream.createWatch(watchAllKeys().setStartRevision(2));
+            stream.createWatch(
+                    Etcd.WatchCreateRequest.newBuilder().setKey(toBytes("k")).setStartRevision(2));
+            stream.requestProgress();
+            while (progressRevision <= writeCount) {
+                Etcd.WatchResponse response = stream.takeResponse();
+                if (response.getCreated()) {
+                    createdCount++;
+                } else if (response.getWatchId() == -1) {
+                    progressRevision = response.getHeader().getRevision();
+                    assertThat(Arrays.copyOf(nextRevisions, createdCount)).containsOnly(progressRevision + 1);
+                    for (int i = 0; i < 30 && writes.size() < writeCount; i++) {
+                        writes.add(getNativeNamespace().putAsync(toBytes("k"), toBytes("v")));
+                    }
+                    if (writes.size() == writeCount / 2) {
+                        stream.createWatch(watchAllKeys().setStartRevision(2).setPrevKv(true));
+                    }
+                    stream.requestProgress();
+                }
+                for (Etcd.Event event : response.getEventsList()) {
+                    assertThat(event.getKv().getModRevision()).isEqualTo(nextRevisions[(int) response.getWatchId()]++);
+                }
+            }
+            assertThat(createdCount).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void watcherThatStopsReadingGetsEventsThenCompaction() {
+        try (WatchStream stream = client.openWatchStream()) {
+            stream.createWatch(watchAllKeys().setFragment(true));
+            assertThat(stream.takeResponse().getCreated()).isTrue();
+            long lastRevision = 0;
+            for (int i = 0; i < 30; i++) {
+                lastRevision = client.put("k", LARGE_VALUE);
+            }
+            client.call(
+                    EtcdMethods.COMPACT,
+                    Etcd.CompactionRequest.newBuilder()
+                            .setRevision(lastRevision)
+                            .build());
+
+            long nextRevision = 2;
+            Etcd.WatchResponse response = stream.takeResponse();
+            for (; !response.getCanceled(); response = stream.takeResponse()) {
+                for (Etcd.Event event : response.getEventsList()) {
+                    assertThat(event.getKv().getModRevision()).isEqualTo(nextRevision++);
+                }
+                assertThat(nextRevision)
+                        .as("the server buffers a bounded number of events")
+                        .isLessThan(lastRevision);
+            }
+            assertThat(response.getCompactRevision()).isEqualTo(lastRevision);
+        }
+    }
+
+    @Test
+    void largeResponseIsFragmentedAndCancellationIsConfirmed() {
+        client.put("a", LARGE_VALUE);
+        client.put("b", LARGE_VALUE);
+        try (WatchStream stream = client.openWatchStream()) {
+            stream.createWatch(
+                    watchAllKeys().setStartRevision(2).setFragment(true).setWatchId(7));
+            stream.takeResponse();
+            assertThat(List.of(stream.takeResponse(), stream.takeResponse()))
+                    .map(response -> response.getEventsCount() + " " + response.getFragment())
+                    .containsExactly("1 true", "1 false");
+            stream.cancelWatch(7);
+            assertThat(stream.takeResponse()).matches(response -> response.getCanceled() && response.getWatchId() == 7);
+        }
+    }
+
+    @Test
+    void deletedNamespaceEndsWatchWithCompaction() {
+        try (WatchStream stream = client.openWatchStream()) {
+            stream.createWatch(watchAllKeys());
+            stream.takeResponse();
+            cluster.getAdmin().deleteNamespace(namespace);
+            assertThat(stream.takeResponse())
+                    .matches(response -> response.getCanceled() && response.getCompactRevision() > 0);
+        }
+        assertThatThrownBy(() -> client.put("k", toBytes("v"))).hasMessageContaining("FAILED_PRECONDITION");
+        cluster.createNamespace(namespace, 3);
+        assertThat(client.put("k", toBytes("v")))
+                .isEqualTo(getNativeNamespace().getInfo().getRevision());
+    }
+
+    @Test
+    void waiterWhoseLeaseEndsOrWhoCancelsNeverGetsLock() {
+        client.call(EtcdMethods.LOCK, createLockRequest(client.grantLease(60)));
+        long lease = client.grantLease(60);
+        try (BlockingEtcdClient disconnecting = new BlockingEtcdClient(primary.getEtcdAddress(), namespace)) {
+            CompletableFuture<Etcd.LockResponse> waiter =
+                    disconnecting.startCall(EtcdMethods.LOCK, createLockRequest(lease), BlockingEtcdClient.TIMEOUT);
+            waitForCandidates(2);
+            assertThat(waiter).isNotDone();
+        }
+        waitForCandidates(1);
+
+        CompletableFuture<Etcd.LockResponse> waiter =
+                client.startCall(EtcdMethods.LOCK, createLockRequest(lease), BlockingEtcdClient.TIMEOUT);
+        waitForCandidates(2);
+        getNativeNamespace().revokeSession(lease);
+        assertThatThrownBy(waiter::join).hasMessageContaining("mutex: session is expired");
+    }
+
+    @Test
+    void watchLeaseAndWaiterSurviveKillOfPrimary() {
+        Etcd.LockResponse held = client.call(EtcdMethods.LOCK, createLockRequest(client.grantLease(60)));
+        long lease = client.grantLease(60);
+        CompletableFuture<Etcd.LockResponse> waiter =
+                client.startCall(EtcdMethods.LOCK, createLockRequest(lease), BlockingEtcdClient.TIMEOUT);
+        waitForCandidates(2);
+        try (WatchStream stream = client.openWatchStream()) {
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder().setKey(toBytes("k")));
+            stream.takeResponse();
+            primary.kill();
+            long revision = client.put("k", toBytes("v"));
+            assertThat(stream.takeResponse().getEventsList())
+                    .map(event -> event.getKv().getModRevision())
+                    .containsExactly(revision);
+            assertThat(client.call(
+                                    EtcdMethods.LEASE_KEEP_ALIVE,
+                                    Etcd.LeaseId.newBuilder().setId(lease).build())
+                            .getTtlSeconds())
+                    .isEqualTo(60);
+            assertThat(waiter).isNotDone();
+            client.call(
+                    EtcdMethods.UNLOCK,
+                    Etcd.UnlockRequest.newBuilder().setKey(held.getKey()).build());
+            assertThat(waiter.join().getKey().toStringUtf8()).isEqualTo("lock/" + Long.toHexString(lease));
+        } finally {
+            primary.restart();
+            cluster.waitUntilHealthy();
+        }
+    }
+
+    @Test
+    void minorityRefusesReadsAndNeverCallsPendingWriteUnavailable() {
+        List<LocalNode> backups = cluster.getNodes().stream()
+                .filter(node -> !node.equals(primary))
+                .toList();
+        try (BlockingEtcdClient minority = new BlockingEtcdClient(primary.getEtcdAddress(), namespace);
+                WatchStream stream = minority.openWatchStreamRequiringLeader()) {
+            minority.put("k", toBytes("old"));
+            stream.createWatch(watchAllKeys().setProgressNotify(true));
+            stream.takeResponse();
+            backups.forEach(LocalNode::pause);
+            CompletableFuture<?> write = minority.startCall(
+                    EtcdMethods.PUT,
+                    Etcd.PutRequest.newBuilder()
+                            .setKey(toBytes("k"))
+                            .setValue(toBytes("new"))
+                            .build(),
+                    BlockingEtcdClient.TIMEOUT);
+            Etcd.RangeRequest read = Etcd.RangeRequest.newBuilder()
+                    .setKey(toBytes("k"))
+                    .setSerializable(true)
+                    .build();
+            assertThatThrownBy(() -> minority.call(EtcdMethods.RANGE, read))
+                    .hasMessage("UNAVAILABLE: etcdserver: no leader");
+            Status writeStatus =
+                    write.handle((_, error) -> Status.fromThrowable(error)).join();
+            assertThatThrownBy(() -> Stream.generate(stream::takeResponse).forEach(_ -> {}))
+                    .hasMessage("UNAVAILABLE: etcdserver: no leader");
+
+            backups.forEach(LocalNode::resume);
+            cluster.waitUntilHealthy();
+            if (writeStatus.getCode() == Status.Code.UNAVAILABLE) {
+                assertThat(minority.call(EtcdMethods.RANGE, read).getKvs(0).getValue())
+                        .isEqualTo(toBytes("old"));
+            } else {
+                assertThat(writeStatus.getCode()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+            }
+        } finally {
+            backups.forEach(LocalNode::resume);
+        }
+    }
+
+    private Namespace getNativeNamespace() {
+        return cluster.getClient().getNamespace(namespace);
+    }
+
+    private void waitForCandidates(int count) {
+        Polling.waitUntil(
+                count + " candidates",
+                BlockingEtcdClient.TIMEOUT,
+                () -> getNativeNamespace().list("lock/").entries().size() == count);
+    }
+
+    private static Etcd.LockRequest createLockRequest(long lease) {
+        return Etcd.LockRequest.newBuilder()
+                .setName(toBytes("lock"))
+                .setLease(lease)
+                .build();
+    }
+
+    private static Etcd.WatchCreateRequest.Builder watchAllKeys() {
+        return Etcd.WatchCreateRequest.newBuilder().setKey(ZERO_BYTE).setRangeEnd(ZERO_BYTE);
+    }
+}
