@@ -1,0 +1,64 @@
+# The independent check
+
+## Problem
+
+The history checker and the simulator were written with knowledge of the implementation, so they can share its
+misreadings of a promise. `check-promises` was written from the requirements, the user documentation and the client's
+Javadoc, without reading the server or the other checker. The fault model was read afterwards, for the assumptions in
+`docs/guarantees.md`.
+
+## Design
+
+- **No linearizability search.** Revisions name the order. It suffices that the order agrees with real time and that each
+  read returns the state at its revision. Unique values identify writes with unknown outcomes.
+- **Keys that are written once.** On an overwritten key, a lost write is invisible unless somebody read it in time. Most
+  writes therefore insert a new key, and the final read verifies each of them.
+- **Constructed situations.** Random faults rarely leave a majority that lacks an acknowledged write, so that state is
+  built deliberately and requests are sent into it.
+- **Sampled leadership.** The time is taken before `isLeader()`, so a descheduled thread can shorten a recorded interval
+  but not lengthen it. The cost is that an overlap below the 5 ms sampling interval can be missed.
+- **Zero cases fail.** Otherwise a stalled workload would pass.
+
+## Runs
+
+All ran on a shared 32-core machine with a load average of 50 to 300. Each run has 33 checks.
+
+| Seed | Commit | Nodes | `--duration` | Cases of `durability` | Cases of `real-time-order` | Result |
+|---|---|---|---|---|---|---|
+| 1 | before db92891 | 7 | 90 s | 318,421 | 493,252 | Passed |
+| 2 | bcd0c78 | 7 | 180 s | 196,011 | 318,767 | Passed |
+| 3 | bcd0c78 | 5 | 180 s | 185,485 | 302,199 | Passed |
+| 4 | db92891 | 7 | 150 s | 135,610 | 226,263 | Passed |
+| 5 | db92891 | 6 | 150 s | 154,265 | 252,789 | Passed |
+| 6 | 04ff6bc | 7 | 130 s | 239,665 | 381,962 | 32 passed; `automatic-recovery` failed |
+| 7 | 04ff6bc | 7 | 130 s | 237,696 | 380,305 | 32 passed; `automatic-recovery` failed |
+
+In seeds 6 and 7 one node exited with code 129 (SIGHUP). Both runs were in the background of one shell, and in both it was
+the node that was paused at about the time that shell exited. The same happens without Viewstamp: of two background
+`sleep` processes, the stopped one ended with 129 when its shell exited, and the other kept running. The check is
+unchanged, and these two seeds have not been repeated. Run fault tests in the foreground.
+
+## The check can fail
+
+`--trust-disk` is documented to lose writes when a node returns with an old disk, so it serves as a real defect:
+
+```
+bin/viewstamp-test check-promises --seed 3 --nodes 5 --duration 1ms --server-argument=--trust-disk
+```
+
+| Check | Violations |
+|---|---|
+| `real-time-order` | 26 |
+| `watches` | 11 |
+| `durability` | 5 |
+| `recovering-replica-refuses` | 4 |
+| `current-reads`, `consistent-paging`, `client-order` | 1 each |
+
+The election and shard checks have been shown to fail only on constructed records.
+
+## Wrong guesses
+
+- Forced recovery was at first one of the random faults. The first grant after it waits 60 s, which the user
+  documentation did not say, and it consumed most of seed 1's fault time. It now runs once, last, and not in the JUnit run.
+- The JUnit run was meant to take under a minute. It took 63 s on all cores and 156 s pinned to two, both with a load
+  average above 200. It has not been timed on an idle machine.
