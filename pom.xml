@@ -20,6 +20,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>security</module>
     <module>client</module>
     <module>replication</module>
     <module>statemachine</module>
@@ -48,6 +49,11 @@
       <dependency>
         <groupId>io.viewstamp</groupId>
         <artifactId>viewstamp-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-security</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -141,6 +147,11 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

@@ -22,6 +22,10 @@
       <artifactId>viewstamp-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-security</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-security</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-replication</artifactId>
     </dependency>
     <dependency>

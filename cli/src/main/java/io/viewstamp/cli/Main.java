@@ -23,6 +23,8 @@ import io.viewstamp.cli.keys.PutCommand;
 import io.viewstamp.cli.keys.WatchCommand;
 import io.viewstamp.cli.node.DevCommand;
 import io.viewstamp.cli.node.ServerCommand;
+import io.viewstamp.cli.security.CertificatesCommand;
+import io.viewstamp.cli.security.TokenCommand;
 import io.viewstamp.client.ViewstampException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -55,6 +57,8 @@ public final class Main {
             ShardsCommands.class,
             BackupCommand.class,
             RestoreCommand.class,
+            CertificatesCommand.class,
+            TokenCommand.class,
             CompletionCommand.class,
             HelpCommand.class);
 

@@ -8,6 +8,7 @@ import io.viewstamp.client.internal.DefaultClient;
 import io.viewstamp.client.netty.NettyEnvironment;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.Transport;
+import io.viewstamp.security.ClientTls;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ public final class ClientBuilder {
     private long clusterId;
     private UnaryOperator<String> addressTranslator = UnaryOperator.identity();
     private BiConsumer<Channel, String> channelInitializer = (channel, address) -> {};
+    private @Nullable ClientTls tls;
+    private @Nullable Supplier<String> accessToken;
     private @Nullable Executor callbackExecutor;
     private @Nullable EventLoopGroup eventLoopGroup;
     private @Nullable ClientLoop loop;
@@ -74,6 +78,18 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** Connects with TLS, and only to nodes of the trusted CAs. Many clients may share {@code tls}. */
+    public ClientBuilder tls(ClientTls tls) {
+        this.tls = tls;
+        return this;
+    }
+
+    /** Identifies the client by a token, which needs {@link #tls}. Called on the I/O thread for each new connection. */
+    public ClientBuilder accessToken(Supplier<String> accessToken) {
+        this.accessToken = accessToken;
+        return this;
+    }
+
     /** Maps each endpoint and advertised address to the HOST:PORT to connect to. Runs on the I/O thread. */
     public ClientBuilder addressTranslator(UnaryOperator<String> addressTranslator) {
         this.addressTranslator = addressTranslator;
@@ -100,7 +116,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Receives each new channel and its HOST:PORT before the client adds its handler, for example to add TLS. */
+    /** Receives each new channel and its HOST:PORT before the client adds TLS and its own handler. */
     public ClientBuilder channelInitializer(BiConsumer<Channel, String> channelInitializer) {
         this.channelInitializer = channelInitializer;
         return this;
@@ -121,13 +137,27 @@ public final class ClientBuilder {
 
     /** Creates the client. Connections open on first use. */
     public ViewstampClient build() {
+        if (accessToken != null && tls == null) {
+            throw new IllegalArgumentException("accessToken is set without tls, which would expose the token");
+        }
         ClientSettings settings = new ClientSettings(
-                endpoints, timeout, driftMarginFraction, maxPendingCalls, clusterId, addressTranslator);
+                endpoints,
+                timeout,
+                driftMarginFraction,
+                maxPendingCalls,
+                clusterId,
+                addressTranslator,
+                accessToken != null ? accessToken : () -> "");
         RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
         if (loop != null && transport != null) {
             return new DefaultClient(new ClientCore(settings, loop, transport, randomSource), callbackExecutor);
         }
-        NettyEnvironment netty = new NettyEnvironment(eventLoopGroup, channelInitializer);
+        ClientTls channelTls = tls;
+        NettyEnvironment netty = new NettyEnvironment(
+                eventLoopGroup,
+                channelTls == null
+                        ? channelInitializer
+                        : channelInitializer.andThen((channel, address) -> channelTls.secureChannel(channel)));
         return new DefaultClient(new ClientCore(settings, netty, netty, randomSource), callbackExecutor);
     }
 }

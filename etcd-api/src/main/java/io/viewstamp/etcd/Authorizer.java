@@ -5,7 +5,7 @@ import io.grpc.Metadata;
 
 /** Decides whether a call may proceed. Runs on an event loop before each request message, so it must not block. */
 @FunctionalInterface
-public interface Authorizer {
+interface Authorizer {
     Authorizer ALLOW_ALL = (connection, headers, namespace, access) -> {};
 
     enum Access {

@@ -30,10 +30,17 @@ final class CallRouter extends HandlerRegistry {
     private final Supplier<Forwarder> loopForwarder;
     private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
 
-    CallRouter(NamespaceSelector selector, Authorizer authorizer, Supplier<Forwarder> loopForwarder) {
+    CallRouter(NamespaceSelector selector, boolean secured, Supplier<Forwarder> loopForwarder) {
         this.selector = selector;
-        this.authorizer = authorizer;
+        this.authorizer = secured ? new CredentialAuthorizer() : Authorizer.ALLOW_ALL;
         this.loopForwarder = loopForwarder;
+
+        if (secured) {
+            methods.put(
+                    EtcdMethods.AUTHENTICATE.getFullMethodName(),
+                    ServerMethodDefinition.create(
+                            EtcdMethods.AUTHENTICATE, (call, _) -> CredentialAuthorizer.startAuthenticate(call)));
+        }
 
         addUnary(EtcdMethods.RANGE, _ -> Access.READ, KeyCalls::readRange);
         addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
@@ -84,7 +91,7 @@ final class CallRouter extends HandlerRegistry {
     }
 
     private static Status explainUnsupported(String methodName) {
-        if (methodName.equals("etcdserverpb.Auth/Authenticate")) {
+        if (methodName.equals(EtcdMethods.AUTHENTICATE.getFullMethodName())) {
             // Clients that have credentials continue without them after this answer.
             return EtcdErrors.AUTHENTICATION_DISABLED;
         }

@@ -26,6 +26,7 @@ final class EtcdErrors {
     static final Status LEASE_TTL_TOO_LARGE = describeError(Status.OUT_OF_RANGE, "too large lease TTL");
     static final Status AUTHENTICATION_DISABLED =
             describeError(Status.FAILED_PRECONDITION, "authentication is not enabled");
+    static final Status PERMISSION_DENIED = describeError(Status.PERMISSION_DENIED, "permission denied");
     static final Status NO_LEADER = describeError(Status.UNAVAILABLE, "no leader");
 
     // The lock and election services of etcd return plain errors, which gRPC reports as UNKNOWN.
@@ -75,7 +76,7 @@ final class EtcdErrors {
                 message.contains("size in bytes") || message.startsWith("request of")
                         ? describeError(Status.INVALID_ARGUMENT, "request is too large")
                         : Status.RESOURCE_EXHAUSTED.withDescription(message);
-            case PERMISSION_DENIED -> describeError(Status.PERMISSION_DENIED, "permission denied");
+            case PERMISSION_DENIED -> PERMISSION_DENIED;
             case UNAUTHENTICATED -> Status.UNAUTHENTICATED.withDescription(message);
             // Not NOT_FOUND, which clients take for an expired lease.
             case NAMESPACE_NOT_FOUND, FAILED_PRECONDITION -> Status.FAILED_PRECONDITION.withDescription(message);

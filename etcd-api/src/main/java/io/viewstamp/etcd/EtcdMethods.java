@@ -115,6 +115,12 @@ public final class EtcdMethods {
             "etcdserverpb.Maintenance/Alarm",
             Etcd.AlarmRequest.getDefaultInstance(),
             Etcd.HeaderResponse.getDefaultInstance());
+    public static final MethodDescriptor<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> AUTHENTICATE =
+            describeMethod(
+                    MethodType.UNARY,
+                    "etcdserverpb.Auth/Authenticate",
+                    Etcd.AuthenticateRequest.getDefaultInstance(),
+                    Etcd.AuthenticateResponse.getDefaultInstance());
 
     private EtcdMethods() {}
 

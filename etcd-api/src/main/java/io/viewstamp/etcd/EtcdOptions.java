@@ -1,6 +1,8 @@
 package io.viewstamp.etcd;
 
+import io.viewstamp.security.NodeSecurity;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of an {@link EtcdServer}.
@@ -8,6 +10,7 @@ import java.util.List;
  * @param nodeName the name of the node in this process
  * @param nodeAddress a HOST:PORT at which that node serves the native protocol
  * @param domain if not empty, the host name NAME.domain selects the namespace NAME
+ * @param security null for listeners without TLS and authentication
  */
 public record EtcdOptions(
         String nodeName,
@@ -15,7 +18,7 @@ public record EtcdOptions(
         List<Listener> listeners,
         String domain,
         int eventLoopCount,
-        Authorizer authorizer) {
+        @Nullable NodeSecurity security) {
     /** A listening address. Unless {@code namespace} is empty, it serves only that namespace. */
     public record Listener(String host, int port, String namespace) {}
 

@@ -5,6 +5,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -34,12 +35,14 @@ public final class EtcdServer implements AutoCloseable {
     private static final ThreadLocal<Forwarder> LOOP_FORWARDER = new ThreadLocal<>();
 
     private final EventLoopGroup loops;
+    private final AcceptedConnections connections;
     private final List<Forwarder> forwarders = new ArrayList<>();
 
     private final List<Server> servers = new ArrayList<>();
 
     private EtcdServer(EtcdOptions options) {
         GRPC_LOG.setLevel(Level.WARNING);
+        connections = new AcceptedConnections(options.security());
         loops = new MultiThreadIoEventLoopGroup(
                 options.eventLoopCount(),
                 new DefaultThreadFactory(options.nodeName() + "-etcd"),
@@ -68,7 +71,8 @@ public final class EtcdServer implements AutoCloseable {
     private Server buildServer(EtcdOptions options, EtcdOptions.Listener listener) {
         NamespaceSelector selector = new NamespaceSelector(listener.namespace(), options.domain());
         return NettyServerBuilder.forAddress(new InetSocketAddress(listener.host(), listener.port()))
-                .channelType(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channelFactory(this::createListeningChannel)
+                .addTransportFilter(connections)
                 .bossEventLoopGroup(loops)
                 .workerEventLoopGroup(loops)
                 .directExecutor()
@@ -77,8 +81,14 @@ public final class EtcdServer implements AutoCloseable {
                 .keepAliveTime(PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .fallbackHandlerRegistry(new CallRouter(selector, options.authorizer(), LOOP_FORWARDER::get))
+                .fallbackHandlerRegistry(new CallRouter(selector, options.security() != null, LOOP_FORWARDER::get))
                 .build();
+    }
+
+    private ServerChannel createListeningChannel() {
+        ServerChannel channel = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        channel.pipeline().addFirst(connections.createAcceptHandler());
+        return channel;
     }
 
     /** Lets short calls finish, then ends all calls and connections. Clients continue on another node. */

@@ -1,6 +1,7 @@
 package io.viewstamp.etcd;
 
 import io.netty.channel.EventLoop;
+import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.FailureCode;
@@ -24,8 +25,11 @@ final class Forwarder {
     Forwarder(EtcdOptions options, EventLoop loop) {
         this.loop = loop;
         this.nodeName = options.nodeName();
-        this.client = ViewstampClient.builder()
-                .endpoints(options.nodeAddress())
+        ClientBuilder builder = ViewstampClient.builder();
+        if (options.security() != null) {
+            builder.tls(options.security().getClientTls());
+        }
+        this.client = builder.endpoints(options.nodeAddress())
                 .timeout(Keyspace.TIMEOUT)
                 .eventLoopGroup(loop)
                 .directExecutor()

@@ -39,7 +39,7 @@ public final class Server implements AutoCloseable {
     private Server(ServerOptions options, InetSocketAddress listenAddress, WatermarkStore watermarkStore) {
         this.options = options;
         String name = options.identity().name();
-        runtime = new NettyRuntime(name, listenAddress, options.eventLoopCount(), this::exit);
+        runtime = new NettyRuntime(name, listenAddress, options.eventLoopCount(), options.security(), this::exit);
         StorageEnvironment environment = new StorageEnvironment(
                 new LocalDataDirectory(options.dataDirectory()),
                 watermarkStore,

@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.security.NodeSecurity;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress HOST:PORT
  * @param runtimeDirectory holds the sync watermark; null selects a directory on tmpfs, if the system has one
  * @param trustDisk treats an intact disk as current after a reboot
+ * @param security null for connections without TLS and authentication; the caller closes it
  * @param exitHandler receives the reason when the server cannot continue, after the server has stopped
  */
 public record ServerOptions(
@@ -23,6 +25,7 @@ public record ServerOptions(
         int eventLoopCount,
         NodeOptions node,
         NodeObserver observer,
+        @Nullable NodeSecurity security,
         Consumer<String> exitHandler) {
 
     public static final int MAX_EVENT_LOOP_COUNT = 64;
@@ -57,6 +60,7 @@ public record ServerOptions(
         private int eventLoopCount = getDefaultEventLoopCount();
         private NodeOptions node = NodeOptions.DEFAULT;
         private NodeObserver observer = NodeObserver.NONE;
+        private @Nullable NodeSecurity security;
         private Consumer<String> exitHandler = _ -> System.exit(1);
 
         private Builder(String name, String listenAddress, Path dataDirectory) {
@@ -111,6 +115,11 @@ public record ServerOptions(
             return this;
         }
 
+        public Builder setSecurity(@Nullable NodeSecurity security) {
+            this.security = security;
+            return this;
+        }
+
         public Builder setExitHandler(Consumer<String> exitHandler) {
             this.exitHandler = exitHandler;
             return this;
@@ -126,6 +135,7 @@ public record ServerOptions(
                     eventLoopCount,
                     node,
                     observer,
+                    security,
                     exitHandler);
         }
     }

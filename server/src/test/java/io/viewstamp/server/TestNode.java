@@ -59,7 +59,7 @@ final class TestNode implements NodeObserver {
     void start(boolean trustDisk) {
         reports.clear();
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-        runtime = new NettyRuntime(name, address, loopCount, exitMessages::add);
+        runtime = new NettyRuntime(name, address, loopCount, null, exitMessages::add);
         StorageEnvironment environment = new StorageEnvironment(
                 disk,
                 WatermarkStore.NONE,

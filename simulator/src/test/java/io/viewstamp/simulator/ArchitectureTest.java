@@ -30,14 +30,15 @@ class ArchitectureTest {
     @ParameterizedTest
     @CsvSource({
         "protocol, protocol",
-        "client, client protocol",
+        "security, security",
+        "client, client protocol security",
         "replication, replication",
         "statemachine, statemachine protocol",
         "management, management",
         "storage, storage",
-        "server, server protocol replication statemachine management storage",
-        "server.transport, server protocol replication",
-        "server.hosting, server protocol replication statemachine storage",
+        "server, server protocol security replication statemachine management storage",
+        "server.transport, server protocol security replication",
+        "server.hosting, server protocol security replication statemachine storage",
     })
     void dependsOnlyOnTheAllowedModules(String module, String allowedModules) {
         noClasses()

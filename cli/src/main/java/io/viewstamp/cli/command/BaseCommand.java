@@ -42,6 +42,8 @@ public abstract class BaseCommand implements Callable<Integer> {
                 prefix + "defaultLogLevel",
                 Objects.requireNonNullElse(logLevel, getDefaultLogLevel()).name());
         System.setProperty(prefix + "log.io.netty", logLevel == LogLevel.OFF ? "off" : "warn");
+        // At the debug level gRPC logs every header, and so access tokens.
+        System.setProperty(prefix + "log.io.grpc", logLevel == LogLevel.OFF ? "off" : "warn");
         System.setProperty(prefix + "showDateTime", "true");
         System.setProperty(prefix + "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         System.setProperty(prefix + "showShortLogName", "true");

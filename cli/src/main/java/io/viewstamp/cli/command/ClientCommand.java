@@ -7,11 +7,13 @@ import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.StatusRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that talks to a cluster. */
@@ -50,12 +52,16 @@ public abstract class ClientCommand extends BaseCommand {
     @Option(names = "--json", order = 93, description = "Print the result as JSON.")
     boolean json;
 
+    @Mixin
+    ClientCredentials credentials = new ClientCredentials();
+
     /** Returns an {@link ExitCode}. */
     protected abstract int run(ViewstampClient client) throws InterruptedException;
 
     @Override
     protected final int run() throws InterruptedException {
-        ViewstampClient client = ViewstampClient.builder()
+        ViewstampClient client = credentials
+                .configureClient(ViewstampClient.builder(), getTerminal().environment())
                 .endpoints(getEndpoints())
                 .timeout(getTimeout(DEFAULT_TIMEOUT))
                 .build();
@@ -73,6 +79,15 @@ public abstract class ClientCommand extends BaseCommand {
     protected final void loadOptions(OptionSources sources) {
         super.loadOptions(sources);
         sources.applyEnvironment(getTerminal().environment(), List.of("--endpoints", "--namespace", "--timeout"));
+        sources.applyEnvironment(getTerminal().environment(), ClientCredentials.OPTION_NAMES);
+    }
+
+    /** Returns a modifiable map of the variables that connect a child process as this command is connected. */
+    protected final Map<String, String> listConnectionVariables() {
+        Map<String, String> variables = credentials.listVariables();
+        variables.put("VIEWSTAMP_NAMESPACE", getNamespaceName());
+        variables.put("VIEWSTAMP_ENDPOINTS", String.join(",", getEndpoints()));
+        return variables;
     }
 
     protected final List<String> getEndpoints() {

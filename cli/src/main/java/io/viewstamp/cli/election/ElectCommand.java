@@ -141,11 +141,10 @@ public final class ElectCommand extends ClientCommand {
     }
 
     private Map<String, String> createEnvironment(Leadership leadership) {
-        return Map.of(
-                "VIEWSTAMP_FENCING_TOKEN", Long.toString(leadership.getToken()),
-                "VIEWSTAMP_ELECTION", election,
-                "VIEWSTAMP_NAMESPACE", getNamespaceName(),
-                "VIEWSTAMP_ENDPOINTS", String.join(",", getEndpoints()));
+        Map<String, String> variables = listConnectionVariables();
+        variables.put("VIEWSTAMP_FENCING_TOKEN", Long.toString(leadership.getToken()));
+        variables.put("VIEWSTAMP_ELECTION", election);
+        return variables;
     }
 
     private CommandException createLossException(String outcome) {

@@ -68,7 +68,7 @@ public final class DevCommand extends BaseCommand {
                 Objects.requireNonNullElse(requestedEtcdBasePort, basePort + ETCD_PORT_OFFSET),
                 nodeCount);
         // All nodes stop together, so none could take over a primary.
-        try (NodeRunner runner = new NodeRunner(Server::abort)) {
+        try (NodeRunner runner = new NodeRunner(Server::abort, null)) {
             for (int index = 0; index < nodeCount; index++) {
                 String name = getNodeName(index);
                 runner.startNode(ServerOptions.createBuilder(name, endpoints.get(index), dataDirectory.resolve(name))

@@ -3,9 +3,9 @@ package io.viewstamp.cli.node;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.Signal;
-import io.viewstamp.etcd.Authorizer;
 import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.EtcdServer;
+import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.io.IOException;
@@ -15,17 +15,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs nodes in this JVM until SIGTERM or SIGINT arrives, or one of them fails. */
 final class NodeRunner implements AutoCloseable {
     private final Consumer<Server> stopMethod;
+    private final @Nullable NodeSecurity security;
     private final List<Server> servers = new ArrayList<>();
     private final List<EtcdServer> etcdServers = new ArrayList<>();
     private final CompletableFuture<Signal> stopRequest = new CompletableFuture<>();
 
-    /** stopMethod stops one node, with or without a handover of its primaries. */
-    NodeRunner(Consumer<Server> stopMethod) {
+    /** stopMethod stops one node, with or without a handover of its primaries. security covers all listeners. */
+    NodeRunner(Consumer<Server> stopMethod, @Nullable NodeSecurity security) {
         this.stopMethod = stopMethod;
+        this.security = security;
         for (Signal signal : List.of(Signal.TERM, Signal.INT)) {
             signal.setHandler(() -> {
                 // A second signal skips the handover of primaries. A crash loses nothing.
@@ -38,7 +41,8 @@ final class NodeRunner implements AutoCloseable {
 
     void startNode(ServerOptions.Builder builder) {
         try {
-            servers.add(Server.start(builder.setExitHandler(reason ->
+            servers.add(Server.start(builder.setSecurity(security)
+                    .setExitHandler(reason ->
                             stopRequest.completeExceptionally(new CommandException(ExitCode.NEGATIVE, reason)))
                     .build()));
         } catch (IllegalArgumentException e) {
@@ -57,7 +61,7 @@ final class NodeRunner implements AutoCloseable {
                     addresses.stream().map(EtcdListenAddress::toListener).toList(),
                     domain,
                     eventLoopCount,
-                    Authorizer.ALLOW_ALL)));
+                    security)));
         } catch (IllegalArgumentException e) {
             throw CommandException.ofUsage("--etcd-listen: " + e.getMessage());
         } catch (IOException e) {

@@ -5,6 +5,8 @@ import io.viewstamp.cli.command.BaseCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.OptionSources;
+import io.viewstamp.security.Identity;
+import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.net.InetAddress;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -99,6 +102,9 @@ public final class ServerCommand extends BaseCommand {
             description = "An etcd client that connects to the host NAME.DOMAIN uses the namespace NAME.")
     String etcdDomain = "";
 
+    @Mixin
+    SecurityOptions securityOptions = new SecurityOptions();
+
     @Option(names = "--insecure", description = "Allow unencrypted, unauthenticated access on a non-loopback address.")
     boolean insecure;
 
@@ -122,7 +128,8 @@ public final class ServerCommand extends BaseCommand {
     @Override
     protected int run() {
         ServerOptions.Builder builder = createBuilder();
-        try (NodeRunner runner = new NodeRunner(Server::close)) {
+        try (NodeSecurity security = securityOptions.startSecurity(requireOption("--name", name));
+                NodeRunner runner = new NodeRunner(Server::close, security)) {
             runner.startNode(builder);
             if (etcdAddresses != null) {
                 runner.startEtcdApi(
@@ -139,7 +146,7 @@ public final class ServerCommand extends BaseCommand {
 
     private ServerOptions.Builder createBuilder() {
         String nodeName = requireOption("--name", name);
-        if (!nodeName.matches("[A-Za-z0-9][\\w.-]{0,252}")) {
+        if (!Identity.isValidName(nodeName)) {
             throw CommandException.ofUsage("--name \"" + nodeName
                     + "\" must have 1 to 253 ASCII letters, digits, '.', '_' or '-', and begin with a letter or digit");
         }
@@ -183,10 +190,10 @@ public final class ServerCommand extends BaseCommand {
         } catch (UnknownHostException e) {
             throw CommandException.ofUsage(optionName + " " + listen + " does not resolve to an IP address");
         }
-        if (!insecure && !resolved.stream().allMatch(InetAddress::isLoopbackAddress)) {
-            throw CommandException.ofUsage(
-                    optionName + " " + listen + " is not a loopback address, and without TLS anyone"
-                            + " who reaches it has full access; pass --insecure to accept that");
+        if (!insecure && !securityOptions.isEnabled() && !resolved.stream().allMatch(InetAddress::isLoopbackAddress)) {
+            throw CommandException.ofUsage(optionName + " " + listen
+                    + " is not a loopback address, and without TLS anyone" + " who reaches it has full access; pass "
+                    + SecurityOptions.OPTION_NAMES + ", or --insecure to accept that");
         }
         return resolved.stream().anyMatch(InetAddress::isAnyLocalAddress);
     }

@@ -2,11 +2,13 @@ package io.viewstamp.client.core;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
  * The validated settings of one client.
  *
+ * @param accessToken supplies the token of each new connection, or an empty string
  * @param clusterId 0 to pin the first id that a node reports
  */
 public record ClientSettings(
@@ -15,7 +17,8 @@ public record ClientSettings(
         double driftMarginFraction,
         int maxPendingCalls,
         long clusterId,
-        UnaryOperator<String> addressTranslator) {
+        UnaryOperator<String> addressTranslator,
+        Supplier<String> accessToken) {
     public ClientSettings {
         if (endpoints.isEmpty()) {
             throw new IllegalArgumentException("endpoints is empty; expected at least one HOST:PORT");

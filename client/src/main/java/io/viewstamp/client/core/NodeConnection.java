@@ -15,6 +15,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,7 +188,10 @@ final class NodeConnection {
     private void connect(long nowNanos) {
         connectRequested = false;
         int openedGeneration = generation;
+        String accessToken;
         try {
+            accessToken =
+                    Objects.requireNonNull(core.getSettings().accessToken().get(), "accessToken returned null");
             connection = core.openConnection(address, new Transport.Listener() {
                 @Override
                 public void onFrame(ByteBuffer frame) {
@@ -202,6 +206,13 @@ final class NodeConnection {
                         failUnavailable(reason);
                     }
                 }
+
+                @Override
+                public void onAuthenticationFailed(String reason) {
+                    if (generation == openedGeneration) {
+                        fail(FailureCode.UNAUTHENTICATED, reason);
+                    }
+                }
             });
         } catch (RuntimeException e) {
             failUnavailable(e.toString());
@@ -210,6 +221,7 @@ final class NodeConnection {
         connection.send(Hello.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setClusterId(core.getClusterId())
+                .setAccessToken(accessToken)
                 .build());
         replyDeadlineNanos = nowNanos + HANDSHAKE_TIMEOUT_NANOS;
         core.wakeAt(replyDeadlineNanos);

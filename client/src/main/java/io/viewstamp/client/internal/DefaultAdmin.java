@@ -102,8 +102,10 @@ final class DefaultAdmin implements Admin {
                 .getGroupId();
         BackupProgress imported = BackupFile.readBlocks(file, (block, blockProgress) -> {
             call(AdminRequest.newBuilder()
-                    .setImportKeys(
-                            ImportKeysRequest.newBuilder().setGroupId(groupId).setKeys(block)));
+                    .setImportKeys(ImportKeysRequest.newBuilder()
+                            .setNamespace(name)
+                            .setGroupId(groupId)
+                            .setKeys(block)));
             progress.accept(blockProgress);
         });
         if (!imported.equals(total)) {

@@ -12,6 +12,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewstamp.client.core.HostAndPort;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -206,15 +209,24 @@ final class NettyConnection implements Transport.Connection {
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
             super.channelInactive(context);
-            fail("connection closed by the node");
+            SslHandler tls = context.pipeline().get(SslHandler.class);
+            fail(
+                    tls == null || tls.handshakeFuture().isSuccess()
+                            ? "connection closed by the node"
+                            : "connection closed during the TLS handshake; does the node use TLS?");
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException)) {
+            Throwable origin = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+            if (origin instanceof SSLHandshakeException && !closed) {
+                close();
+                listener.onAuthenticationFailed("the TLS handshake failed: " + describeCause(origin));
+            }
+            if (!(origin instanceof IOException)) {
                 LoggerFactory.getLogger(NettyConnection.class).warn("closing {}", context.channel(), cause);
             }
-            fail(describeCause(cause));
+            fail(describeCause(origin));
         }
     }
 }

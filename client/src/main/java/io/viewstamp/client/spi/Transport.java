@@ -26,5 +26,10 @@ public interface Transport {
         void onFrame(ByteBuffer frame);
 
         void onClosed(String reason);
+
+        /** Replaces {@link #onClosed} if either end has refused the other's certificate. */
+        default void onAuthenticationFailed(String reason) {
+            onClosed(reason);
+        }
     }
 }

@@ -150,7 +150,9 @@ final class CatalogPrimary {
     private CompletableFuture<Reply> importKeys(ImportKeysRequest request, long deadlineNanos) {
         long groupId = request.getGroupId();
         Restore restore = restoresByGroupId.get(groupId);
-        if (restore == null) {
+        // The caller's right was checked against the request's namespace.
+        if (restore == null
+                || !(request.getNamespace().isEmpty() || request.getNamespace().equals(restore.namespace()))) {
             throw NamespaceLifecycle.createNoRestoreFailure(groupId);
         }
         refreshRestore(groupId, restore.namespace(), restore.members());

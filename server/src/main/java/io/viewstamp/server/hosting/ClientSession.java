@@ -7,6 +7,8 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.security.Principal;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.server.transport.ChannelListener;
@@ -36,6 +38,7 @@ final class ClientSession implements ChannelListener {
     private static final long SEND_WINDOW_BYTES = 512 * 1024;
 
     private final FramedChannel channel;
+    private final RequestAccess access;
     private final Loop loop;
     private final HostingContext context;
     private final List<ReplicaLoop> replicaLoops;
@@ -49,8 +52,9 @@ final class ClientSession implements ChannelListener {
     private int controlWeight;
     private boolean closed;
 
-    ClientSession(FramedChannel channel, HostingContext context, List<ReplicaLoop> replicaLoops) {
+    ClientSession(FramedChannel channel, Principal principal, HostingContext context, List<ReplicaLoop> replicaLoops) {
         this.channel = channel;
+        this.access = new RequestAccess(principal);
         this.loop = channel.getLoop();
         this.context = context;
         this.replicaLoops = replicaLoops;
@@ -97,6 +101,11 @@ final class ClientSession implements ChannelListener {
                     request.getId(), FailureCode.INVALID_ARGUMENT, "group_id=" + groupId + " is not a namespace's"));
             return;
         }
+        Response refusal = access.needsGroupCheck(request) ? checkGroupAccess(request) : null;
+        if (refusal != null) {
+            send(refusal);
+            return;
+        }
         LoopSource source = getSource(context.transport().getLoopIndex(groupId));
         ReplicaLoop target = source.replicaLoop;
         if (source.local) {
@@ -116,6 +125,23 @@ final class ClientSession implements ChannelListener {
         }
     }
 
+    /** A group whose name this node has not learned is not served, even if the node hosts it. */
+    private @Nullable Response checkGroupAccess(Request request) {
+        Route route = context.routes().find(request.getGroupId());
+        return route == null
+                ? createUnknownGroupFailure(request)
+                : access.checkGroupRequest(request, route.getNamespace());
+    }
+
+    private Response createUnknownGroupFailure(Request request) {
+        return Failures.createFailure(
+                request.getId(),
+                context.routes().isDeleted(request.getGroupId())
+                        ? FailureCode.NAMESPACE_NOT_FOUND
+                        : FailureCode.NOT_PRIMARY,
+                "node " + context.nodeName() + " knows no namespace with group_id=" + request.getGroupId());
+    }
+
     private LoopSource getSource(int loopIndex) {
         LoopSource source = sources[loopIndex];
         if (source == null) {
@@ -126,6 +152,11 @@ final class ClientSession implements ChannelListener {
     }
 
     private void dispatchToControlPlane(Request request, int weight) {
+        Response refusal = access.checkControlRequest(request);
+        if (refusal != null) {
+            send(refusal);
+            return;
+        }
         Loop controlLoop = context.transport().getControlLoop();
         Runnable task = () -> context.controlPlane().accept(plane -> handleOnControlLoop(plane, request, weight));
         if (controlWeight < MAX_CONTROL_WEIGHT && loop.tryPost(controlLoop, weight, 2L * MAX_CONTROL_WEIGHT, task)) {
@@ -139,6 +170,7 @@ final class ClientSession implements ChannelListener {
         Loop controlLoop = context.transport().getControlLoop();
         try {
             controlPlane.onRequest(request, builder -> {
+                access.filterResponse(builder);
                 Response response = builder.setId(request.getId()).build();
                 controlLoop.post(loop, () -> {
                     controlWeight -= weight;

@@ -191,7 +191,7 @@ final class LocalDataPlane implements DataPlane {
 
     @Override
     public void deleteGroup(long groupId) {
-        context.routes().remove(groupId);
+        context.routes().markDeleted(groupId);
         postToOwner(groupId, owner -> owner.deleteGroup(groupId));
     }
 

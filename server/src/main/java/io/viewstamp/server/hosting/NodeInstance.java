@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.StoredReplica;
+import io.viewstamp.security.Principal;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.NodeIdentity;
@@ -255,8 +256,8 @@ public final class NodeInstance {
         }
 
         @Override
-        public ChannelListener onClientConnected(FramedChannel channel) {
-            return new ClientSession(channel, context, replicaLoops);
+        public ChannelListener onClientConnected(FramedChannel channel, Principal principal) {
+            return new ClientSession(channel, principal, context, replicaLoops);
         }
     }
 }

@@ -5,12 +5,14 @@ import io.viewstamp.protocol.RouteMember;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.transport.Transport;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that the control plane has published. Thread-safe. */
 final class RouteTable {
     private final Map<Long, Route> routes = new ConcurrentHashMap<>();
+    private final Set<Long> deletedGroupIds = ConcurrentHashMap.newKeySet();
     private final Transport transport;
 
     RouteTable(Transport transport) {
@@ -21,8 +23,13 @@ final class RouteTable {
         routes.put(route.getGroupId(), route);
     }
 
-    void remove(long groupId) {
+    void markDeleted(long groupId) {
+        deletedGroupIds.add(groupId);
         routes.remove(groupId);
+    }
+
+    boolean isDeleted(long groupId) {
+        return deletedGroupIds.contains(groupId);
     }
 
     @Nullable

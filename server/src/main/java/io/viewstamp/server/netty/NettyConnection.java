@@ -5,12 +5,16 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.viewstamp.security.Authenticator;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.server.runtime.EventLoop;
 import java.util.Arrays;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The last handler of a channel's pipeline. It collects outgoing frames in one buffer per write. */
@@ -28,6 +32,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     private final Channel channel;
     private final ConnectionHandler handler;
+    private final Authenticator authenticator;
     private final FrameDecoder decoder;
     private @Nullable ByteBuf output;
     private int expectedOutputBytes = MIN_OUTPUT_BYTES;
@@ -38,9 +43,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** The bytes that arrived during a move between loops; null outside one. */
     private byte @Nullable [] inputDuringMove;
 
-    NettyConnection(Channel channel, ConnectionHandler handler) {
+    NettyConnection(Channel channel, ConnectionHandler handler, Authenticator authenticator) {
         this.channel = channel;
         this.handler = handler;
+        this.authenticator = authenticator;
         this.decoder = new FrameDecoder(handler);
     }
 
@@ -93,6 +99,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         closeDetail = cause.toString();
+        Throwable origin = cause instanceof DecoderException ? cause.getCause() : cause;
+        // The message of this exception contains the received bytes, which may include a token.
+        if (origin instanceof NotSslRecordException) {
+            closeDetail = "the other end does not use TLS";
+        }
+        if (origin instanceof SSLException && inputDuringMove == null) {
+            handler.onTlsFailure(origin instanceof NotSslRecordException ? closeDetail : origin.toString());
+        }
         var _ = channel.close();
     }
 
@@ -205,6 +219,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             closed = true;
             var _ = channel.close();
         }
+    }
+
+    @Override
+    public Authenticator getAuthenticator() {
+        return authenticator;
     }
 
     @Override

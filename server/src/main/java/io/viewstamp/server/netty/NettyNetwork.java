@@ -18,6 +18,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
+import io.viewstamp.security.Authenticator;
+import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.server.runtime.EventLoop;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** TCP connections. {@link #initializeChannel} builds the pipeline of every connection, in either direction. */
 final class NettyNetwork implements Network {
@@ -41,14 +44,20 @@ final class NettyNetwork implements Network {
     private final InetSocketAddress listenAddress;
     private final EventLoopGroup replicaGroup;
     private final Executor resolverExecutor;
+    private final @Nullable NodeSecurity security;
 
     /** Attempts share a lookup in progress, which bounds the resolver's queue while DNS does not answer. */
     private final Map<InetSocketAddress, CompletableFuture<InetSocketAddress>> lookups = new ConcurrentHashMap<>();
 
-    NettyNetwork(InetSocketAddress listenAddress, EventLoopGroup replicaGroup, Executor resolverExecutor) {
+    NettyNetwork(
+            InetSocketAddress listenAddress,
+            EventLoopGroup replicaGroup,
+            Executor resolverExecutor,
+            @Nullable NodeSecurity security) {
         this.listenAddress = listenAddress;
         this.replicaGroup = replicaGroup;
         this.resolverExecutor = resolverExecutor;
+        this.security = security;
     }
 
     @Override
@@ -63,7 +72,7 @@ final class NettyNetwork implements Network {
                     @Override
                     protected void initChannel(Channel channel) {
                         EventLoop loop = new NettyEventLoop((SingleThreadEventLoop) channel.eventLoop());
-                        initializeChannel(channel, handlerFactory.apply(loop));
+                        initializeChannel(channel, handlerFactory.apply(loop), true);
                     }
                 })
                 .bind(listenAddress)
@@ -79,11 +88,20 @@ final class NettyNetwork implements Network {
         };
     }
 
-    private static void initializeChannel(Channel channel, ConnectionHandler handler) {
+    private void initializeChannel(Channel channel, ConnectionHandler handler, boolean inbound) {
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        channel.pipeline().addLast(new NettyConnection(channel, handler));
+        Authenticator authenticator;
+        if (security == null) {
+            authenticator = Authenticator.NONE;
+        } else if (inbound) {
+            channel.pipeline().addLast(new PlaintextRefusal());
+            authenticator = security.secureInbound(channel);
+        } else {
+            authenticator = security.secureOutbound(channel);
+        }
+        channel.pipeline().addLast(new NettyConnection(channel, handler, authenticator));
     }
 
     @Override
@@ -127,7 +145,7 @@ final class NettyNetwork implements Network {
         return lookup;
     }
 
-    private static void connectResolved(NettyEventLoop loop, InetSocketAddress address, ConnectionHandler handler) {
+    private void connectResolved(NettyEventLoop loop, InetSocketAddress address, ConnectionHandler handler) {
         ChannelFactory<Channel> factory = Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
         var _ = new Bootstrap()
                 .group(loop.executor())
@@ -137,7 +155,7 @@ final class NettyNetwork implements Network {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        initializeChannel(channel, handler);
+                        initializeChannel(channel, handler, false);
                     }
                 })
                 .connect(address)

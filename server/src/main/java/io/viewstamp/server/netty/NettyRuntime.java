@@ -10,6 +10,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
@@ -27,6 +28,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The real clocks, threads and sockets of one node. */
 public final class NettyRuntime implements NodeRuntime, AutoCloseable {
@@ -42,8 +44,13 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
     private final Executor blockingExecutor;
     private final Network network;
 
+    /** With a null {@code security}, connections have neither TLS nor authentication. */
     public NettyRuntime(
-            String nodeName, InetSocketAddress listenAddress, int replicaLoopCount, Consumer<String> exitHandler) {
+            String nodeName,
+            InetSocketAddress listenAddress,
+            int replicaLoopCount,
+            @Nullable NodeSecurity security,
+            Consumer<String> exitHandler) {
         this.nodeName = nodeName;
         this.exitHandler = exitHandler;
         IoHandlerFactory ioHandler = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -51,7 +58,8 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
         replicaGroup = new MultiThreadIoEventLoopGroup(
                 replicaLoopCount, new DefaultThreadFactory(nodeName + "-replica"), ioHandler);
         blockingExecutor = createExecutor("blocking", replicaLoopCount + 1);
-        network = new NettyNetwork(listenAddress, replicaGroup, createExecutor("resolver", RESOLVER_THREAD_COUNT));
+        network = new NettyNetwork(
+                listenAddress, replicaGroup, createExecutor("resolver", RESOLVER_THREAD_COUNT), security);
     }
 
     /** Returns an executor that {@link #close} ends. With one thread it runs its tasks in order. */

@@ -1,5 +1,7 @@
 package io.viewstamp.server.runtime;
 
+import io.viewstamp.security.Authenticator;
+
 /**
  * An ordered stream of frames in each direction. All methods are called on the connection's event loop, and none
  * calls the {@link ConnectionHandler} from within the call. After the connection has closed they do nothing.
@@ -31,6 +33,11 @@ public interface Connection {
 
     /** Sends what the network accepts at once, and closes. The handler is not called again. */
     void close();
+
+    /** Identifies the other end, once a frame has arrived. A runtime without TLS accepts everyone. */
+    default Authenticator getAuthenticator() {
+        return Authenticator.NONE;
+    }
 
     /** Describes the other end, for log messages. */
     String getRemoteAddress();

@@ -18,6 +18,9 @@ public interface ConnectionHandler {
     /** Bytes arrived that do not complete a frame, so the connection is slow but alive. Optional for a runtime. */
     default void onPartialFrame() {}
 
+    /** The TLS handshake or a TLS record was invalid; {@link #onClosed} follows. */
+    default void onTlsFailure(String detail) {}
+
     /** The send buffer has room again. */
     default void onWritable() {}
 

@@ -155,6 +155,13 @@ public final class FramedChannel implements ConnectionHandler {
     }
 
     @Override
+    public void onTlsFailure(String detail) {
+        if (!closed && connection != null && logThrottle.tryAcquire("TLS", loop.getNanoTime())) {
+            LOG.warn("TLS with {} failed: {}", connection.getRemoteAddress(), RemoteText.sanitize(detail));
+        }
+    }
+
+    @Override
     public void onWritable() {
         if (!closed) {
             loop.runGuarded(getListener()::onWritable);

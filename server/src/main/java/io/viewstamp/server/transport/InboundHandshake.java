@@ -7,9 +7,13 @@ import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.security.AuthenticationException;
+import io.viewstamp.security.Authenticator;
+import io.viewstamp.security.Principal;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.io.IOException;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class InboundHandshake implements ChannelListener {
     private static final Logger LOG = LoggerFactory.getLogger(InboundHandshake.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Per node. At this count the oldest is closed, so that silent connections cannot keep peers out. */
+    private static final int MAX_PENDING_COUNT = 2048;
 
     private final Transport transport;
     private final FramedChannel channel;
@@ -31,17 +38,39 @@ final class InboundHandshake implements ChannelListener {
 
     @Override
     public void onOpen() {
+        SequencedSet<FramedChannel> pending = transport.getPendingHandshakes(channel.getLoop());
+        if (pending.size() >= MAX_PENDING_COUNT / transport.getReplicaLoops().size()) {
+            pending.removeFirst().close();
+        }
+        pending.add(channel);
         channel.getLoop().schedule(TIMEOUT_NANOS, () -> {
             if (!finished) {
+                finishHandshake();
                 channel.close();
             }
         });
     }
 
+    private void finishHandshake() {
+        if (!finished) {
+            finished = true;
+            transport.getPendingHandshakes(channel.getLoop()).remove(channel);
+        }
+    }
+
     @Override
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
-        finished = true;
+        finishHandshake();
         Hello hello = Hello.parser().parseFrom(buffer, offset, length);
+        Principal principal;
+        try {
+            principal = authenticateSender(hello);
+        } catch (AuthenticationException e) {
+            String problem = String.valueOf(e.getMessage());
+            logRefusal("authentication", problem);
+            refuse(HelloReply.getDefaultInstance(), FailureCode.UNAUTHENTICATED, problem);
+            return;
+        }
         HelloReply reply = HelloReply.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setClusterId(transport.getClusterId())
@@ -49,25 +78,33 @@ final class InboundHandshake implements ChannelListener {
                 .build();
         String mismatch = findMismatch(hello, reply);
         if (mismatch != null) {
-            if (transport
-                    .getLogThrottle()
-                    .tryAcquire(mismatch, channel.getLoop().getNanoTime())) {
-                LOG.warn(
-                        "Refused a connection from {}: {}",
-                        channel.getConnection().getRemoteAddress(),
-                        mismatch);
-            }
+            logRefusal(mismatch, mismatch);
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
         } else if (!hello.hasPeer() && channel.getLoop().getChannels().size() > getMaxConnectionsPerLoop()) {
             refuse(reply, FailureCode.OVERLOADED, "node " + reply.getNodeName() + " has too many connections");
         } else if (!hello.hasPeer()) {
             channel.send(reply);
-            channel.setListener(transport.getListener().onClientConnected(channel));
+            channel.setListener(transport.getListener().onClientConnected(channel, principal));
         } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
                 && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");
         } else {
             acceptPeer(hello, reply);
+        }
+    }
+
+    private Principal authenticateSender(Hello hello) throws AuthenticationException {
+        Authenticator authenticator = channel.getConnection().getAuthenticator();
+        if (!hello.hasPeer()) {
+            return authenticator.authenticateClient(hello.getAccessToken());
+        }
+        authenticator.authenticateNode(hello.getPeer().getNodeName());
+        return Principal.UNRESTRICTED;
+    }
+
+    private void logRefusal(String subject, String problem) {
+        if (transport.getLogThrottle().tryAcquire(subject, channel.getLoop().getNanoTime())) {
+            LOG.warn("Refused a connection from {}: {}", channel.getConnection().getRemoteAddress(), problem);
         }
     }
 
@@ -132,6 +169,6 @@ final class InboundHandshake implements ChannelListener {
 
     @Override
     public void onClosed(CloseCause cause, String detail) {
-        finished = true;
+        finishHandshake();
     }
 }

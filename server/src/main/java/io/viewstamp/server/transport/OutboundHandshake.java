@@ -4,6 +4,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.security.AuthenticationException;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -82,9 +83,19 @@ final class OutboundHandshake implements ChannelListener {
                     + reply.getProtocolVersion() + " and cluster_id=" + Transport.formatClusterId(reply.getClusterId())
                     + ", and this node has cluster_id=" + Transport.formatClusterId(clusterId));
         } else {
-            finished = true;
-            channel.getLoop().runGuarded(() -> callback.accept(new Accepted(channel, reply)));
+            acceptIfAuthentic(reply);
         }
+    }
+
+    private void acceptIfAuthentic(HelloReply reply) {
+        try {
+            channel.getConnection().getAuthenticator().authenticateNode(reply.getNodeName());
+        } catch (AuthenticationException e) {
+            failWithMismatch(String.valueOf(e.getMessage()));
+            return;
+        }
+        finished = true;
+        channel.getLoop().runGuarded(() -> callback.accept(new Accepted(channel, reply)));
     }
 
     private void failWithMismatch(String mismatch) {

@@ -1,7 +1,7 @@
 package io.viewstamp.server.transport;
 
 /** Keeps text from the other end of a connection from forging log lines. */
-final class RemoteText {
+public final class RemoteText {
     private static final int MAX_LENGTH = 300;
 
     private RemoteText() {}
@@ -10,7 +10,7 @@ final class RemoteText {
         return !text.isEmpty() && text.equals(sanitize(text));
     }
 
-    static String sanitize(String text) {
+    public static String sanitize(String text) {
         return text.substring(0, Math.min(text.length(), MAX_LENGTH)).replaceAll("\\p{Cc}", "?");
     }
 }

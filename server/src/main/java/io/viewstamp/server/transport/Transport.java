@@ -11,8 +11,10 @@ import io.viewstamp.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -23,6 +25,10 @@ public final class Transport {
     private final TransportListener listener;
     private final List<Loop> loops = new ArrayList<>();
     private final List<PeerConnections> peerConnections = new ArrayList<>();
+
+    /** By loop index: the accepted connections that have not sent their Hello, the oldest first. */
+    private final List<SequencedSet<FramedChannel>> pendingHandshakes = new ArrayList<>();
+
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final LogThrottle logThrottle = new LogThrottle();
     private volatile long clusterId;
@@ -46,6 +52,7 @@ public final class Transport {
         for (EventLoop eventLoop : eventLoops) {
             Loop loop = new Loop(eventLoop, runtime, loops.size(), eventLoops.size(), errorHandler);
             loops.add(loop);
+            pendingHandshakes.add(new LinkedHashSet<>());
             peerConnections.add(new PeerConnections(this, loop));
         }
         addresses.put(settings.nodeName, settings.advertisedAddress);
@@ -148,6 +155,10 @@ public final class Transport {
 
     PeerConnections getConnections(Loop loop) {
         return peerConnections.get(loop.getIndex());
+    }
+
+    SequencedSet<FramedChannel> getPendingHandshakes(Loop loop) {
+        return pendingHandshakes.get(loop.getIndex());
     }
 
     Settings getSettings() {

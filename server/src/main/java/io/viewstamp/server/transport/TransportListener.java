@@ -1,6 +1,7 @@
 package io.viewstamp.server.transport;
 
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.security.Principal;
 import java.io.IOException;
 
 /** Receives what arrives on a node's connections. */
@@ -21,5 +22,5 @@ public interface TransportListener {
     void onReplicationConnected(Loop loop, String node);
 
     /** Runs on the channel's loop, and returns the protocol of a client that has completed its handshake. */
-    ChannelListener onClientConnected(FramedChannel channel);
+    ChannelListener onClientConnected(FramedChannel channel, Principal principal);
 }

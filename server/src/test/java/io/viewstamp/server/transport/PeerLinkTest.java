@@ -6,6 +6,7 @@ import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.security.Principal;
 import io.viewstamp.server.WireConnection;
 import io.viewstamp.server.netty.NettyRuntime;
 import java.io.IOException;
@@ -29,7 +30,8 @@ class PeerLinkTest {
     void sendMessage() throws IOException {
         peerSocket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         peerSocket.setSoTimeout(60_000);
-        runtime = new NettyRuntime("n1", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, events::add);
+        runtime = new NettyRuntime(
+                "n1", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, events::add);
         Transport transport = new Transport(
                 new Transport.Settings("n1", "127.0.0.1:1", 1, 1 << 20, 1 << 20),
                 runtime,
@@ -127,7 +129,7 @@ class PeerLinkTest {
         }
 
         @Override
-        public ChannelListener onClientConnected(FramedChannel channel) {
+        public ChannelListener onClientConnected(FramedChannel channel, Principal principal) {
             throw new AssertionError("the transport does not listen");
         }
     }

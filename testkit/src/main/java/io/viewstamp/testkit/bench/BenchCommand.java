@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.bench;
 
 import io.viewstamp.testkit.checker.CheckResult;
+import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.load.LoadRun;
@@ -70,16 +71,37 @@ public final class BenchCommand implements Callable<Integer> {
             description = "An extra JVM option of the generators; {generator} becomes the generator's name.")
     private List<String> generatorJvmOptions = List.of();
 
+    @Option(names = "--tls", description = "Uses mutual TLS between nodes, and client certificates.")
+    private boolean tls;
+
     @Option(names = "--json", description = "Prints the result as one JSON object.")
     private boolean json;
 
+    private @Nullable ClusterCredentials credentials;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (!tls) {
+            return runBenchmark();
+        }
+        if (!endpoints.isEmpty()) {
+            throw new ParameterException(
+                    spec.commandLine(), "--tls starts its own cluster, so it excludes --endpoints");
+        }
+        try (TemporaryDirectory directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
+            credentials = ClusterCredentials.createDirectory(directory.getPath());
+            return runBenchmark();
+        }
+    }
+
+    private int runBenchmark() throws IOException, InterruptedException {
         Workload workload;
         Driver driver;
         try {
             workload = loadWorkload();
-            driver = Driver.forSystem(system);
+            driver = credentials == null
+                    ? Driver.forSystem(system)
+                    : Driver.forSystem(system).withCredentials(credentials);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);
         }
@@ -124,6 +146,9 @@ public final class BenchCommand implements Callable<Integer> {
                         workload, cluster == null ? endpoints : cluster.getEndpoints(), seed)
                 .withTarget(system, prefix)
                 .withJvmOptions(generatorJvmOptions);
+        if (credentials != null) {
+            settings = settings.withCredentials(credentials);
+        }
         if (!cores.generatorCores().isEmpty()) {
             // The remaining cores serve the kernel's network work and the collector.
             return settings.withCores(
@@ -139,6 +164,7 @@ public final class BenchCommand implements Callable<Integer> {
         Report report = new Report()
                 .addField("workload", workload.name())
                 .addField("system", system)
+                .addField("tls", tls)
                 .addField("seed", seed);
         try (LoadRun run = new LoadRun(createSettings(workload, cluster, cores))) {
             run.createNamespaces();

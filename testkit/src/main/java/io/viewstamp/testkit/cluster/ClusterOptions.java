@@ -23,6 +23,10 @@ public final class ClusterOptions {
     boolean etcdApi;
     boolean diskFaults;
     boolean initialize = true;
+
+    @Nullable
+    ClusterCredentials credentials;
+
     Path dataParentDirectory = Path.of("/var/tmp");
 
     @Nullable
@@ -89,6 +93,12 @@ public final class ClusterOptions {
     /** Runs the nodes with the agent that {@link NodeDisk#setFault} needs. */
     public ClusterOptions setDiskFaults(boolean enabled) {
         diskFaults = enabled;
+        return this;
+    }
+
+    /** Secures all listeners. The cluster issues its nodes' certificates, and its own clients are "admin". */
+    public ClusterOptions setCredentials(@Nullable ClusterCredentials newCredentials) {
+        credentials = newCredentials;
         return this;
     }
 

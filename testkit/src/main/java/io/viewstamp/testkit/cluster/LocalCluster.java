@@ -9,6 +9,8 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.security.ClientTls;
+import io.viewstamp.security.Identity;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,10 +44,13 @@ public final class LocalCluster implements AutoCloseable {
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final List<String> seeds = new CopyOnWriteArrayList<>();
     private final Map<String, LocalNode> nodesByAddress = new ConcurrentHashMap<>();
+    private final @Nullable ClientTls adminTls;
     private @Nullable ViewstampClient client;
 
     private LocalCluster(ClusterOptions options) {
         this.options = options;
+        this.adminTls =
+                options.credentials == null ? null : options.credentials.loadClientTls(ClusterCredentials.ADMIN);
         this.dataRoot = new TemporaryDirectory(options.dataParentDirectory);
         this.runtimeRoot = new TemporaryDirectory(Path.of("/dev/shm"));
     }
@@ -111,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns a builder whose client bypasses the proxy, so that no network fault affects it. */
     public ClientBuilder newClientBuilder() {
-        return ViewstampClient.builder().endpoints(getEndpoints()).addressTranslator(address -> {
+        return createAdminBuilder().endpoints(getEndpoints()).addressTranslator(address -> {
             LocalNode node = nodesByAddress.get(address);
             return node == null ? address : node.getDirectAddress();
         });
@@ -121,7 +126,7 @@ public final class LocalCluster implements AutoCloseable {
     public ClientBuilder newProxiedClientBuilder(String clientLabel) {
         // Opened here, because the translator must not block the client's I/O thread for long.
         nodes.forEach(node -> getProxy().getAddress(clientLabel, node.getName()));
-        return ViewstampClient.builder().endpoints(getEndpoints()).addressTranslator(address -> {
+        return createAdminBuilder().endpoints(getEndpoints()).addressTranslator(address -> {
             LocalNode node = nodesByAddress.get(address);
             return node == null ? address : proxy.getAddress(clientLabel, node.getName());
         });
@@ -180,7 +185,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns what one node reports, for example to compare the sides of a partition. */
     public ClusterStatus getStatus(LocalNode node, StatusRequest request) {
-        try (ViewstampClient nodeClient = ViewstampClient.builder()
+        try (ViewstampClient nodeClient = createAdminBuilder()
                 .endpoints(node.getDirectAddress())
                 .timeout(STATUS_TIMEOUT)
                 .build()) {
@@ -237,6 +242,11 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    private ClientBuilder createAdminBuilder() {
+        ClientBuilder builder = ViewstampClient.builder();
+        return adminTls == null ? builder : builder.tls(adminTls);
+    }
+
     private ClusterStatus waitForStatus(String description, StatusRequest request, Predicate<ClusterStatus> condition) {
         AtomicReference<ClusterStatus> latest = new AtomicReference<>(ClusterStatus.getDefaultInstance());
         AtomicReference<String> lastError = new AtomicReference<>("none");
@@ -291,6 +301,9 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized LocalNode createNode() {
         int index = nodes.size();
         String name = "n" + (index + 1);
+        if (options.credentials != null) {
+            options.credentials.issueCertificate(new Identity(Identity.Kind.NODE, name));
+        }
         int port = ports.allocatePort();
         String directAddress = "127.0.0.1:" + port;
         String advertisedAddress = options.proxied ? proxy.addNode(name, port) : directAddress;

@@ -276,6 +276,9 @@ public final class LocalNode {
         if (options.etcdApi) {
             arguments.add("--etcd-listen=" + getEtcdAddress());
         }
+        if (options.credentials != null) {
+            arguments.addAll(options.credentials.listServerArguments(getName()));
+        }
         options.serverArguments.forEach(argument -> arguments.add(argument.replace("{node}", getName())));
         command.addAll(ChildProcesses.buildViewstampCommand("server", jvmOptions, arguments));
         return command;

@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.driver;
 
 import io.netty.channel.EventLoop;
+import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.etcd.EtcdDriver;
 import io.viewstamp.testkit.etcd.ViewstampEtcdDriver;
 import io.viewstamp.testkit.zookeeper.ZooKeeperDriver;
@@ -23,6 +24,11 @@ public interface Driver {
                 throw new IllegalArgumentException("system=" + system
                         + " has no driver; available: viewstamp, viewstamp-etcd, etcd, etcd-sharded, zookeeper");
         };
+    }
+
+    /** Returns a driver whose servers and clients use TLS. Throws {@link IllegalArgumentException} if there is none. */
+    default Driver withCredentials(ClusterCredentials credentials) {
+        throw new IllegalArgumentException("only system=" + ViewstampDriver.NAME + " has a driver with TLS");
     }
 
     /** Starts server processes on loopback addresses, and returns when they serve. */

@@ -1,8 +1,11 @@
 package io.viewstamp.testkit.driver;
 
 import io.netty.channel.EventLoop;
+import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.security.ClientTls;
+import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
@@ -10,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Viewstamp through its Java client. */
 public final class ViewstampDriver implements Driver {
@@ -18,9 +22,25 @@ public final class ViewstampDriver implements Driver {
     private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
     private static final int HEAP_MEGABYTES_PER_LOOP = 1024;
 
+    private @Nullable ClusterCredentials credentials;
+    private @Nullable ClientTls tls;
+
+    @Override
+    public Driver withCredentials(ClusterCredentials newCredentials) {
+        ViewstampDriver driver = new ViewstampDriver();
+        driver.credentials = newCredentials;
+        driver.tls = newCredentials.loadClientTls(ClusterCredentials.ADMIN);
+        return driver;
+    }
+
+    private ClientBuilder createClientBuilder() {
+        ClientBuilder builder = ViewstampClient.builder();
+        return tls == null ? builder : builder.tls(tls);
+    }
+
     @Override
     public Cluster startCluster(Layout layout) {
-        LocalCluster cluster = LocalCluster.start(createOptions(layout));
+        LocalCluster cluster = LocalCluster.start(createOptions(layout).setCredentials(credentials));
         return new ClusterAdapter(cluster, cluster.getEndpoints());
     }
 
@@ -41,7 +61,7 @@ public final class ViewstampDriver implements Driver {
 
     @Override
     public DriverAdmin openAdmin(List<String> endpoints) {
-        return new AdminAdapter(ViewstampClient.builder()
+        return new AdminAdapter(createClientBuilder()
                 .endpoints(endpoints)
                 .timeout(ADMIN_TIMEOUT)
                 .build());
@@ -50,7 +70,7 @@ public final class ViewstampDriver implements Driver {
     @Override
     public DriverClient openClient(
             List<String> endpoints, Map<String, String> addressTranslations, EventLoop loop, Duration timeout) {
-        return new ViewstampDriverClient(ViewstampClient.builder()
+        return new ViewstampDriverClient(createClientBuilder()
                 .endpoints(endpoints)
                 .timeout(timeout)
                 .addressTranslator(address -> addressTranslations.getOrDefault(address, address))

@@ -8,7 +8,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
-import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.history.CompactHistoryWriter;
 import io.viewstamp.testkit.workload.AliasTable;
 import io.viewstamp.testkit.workload.LoadPlan;
@@ -85,7 +84,7 @@ public final class GeneratorMain {
             LoopContext context = new LoopContext(
                     settings,
                     plan,
-                    Driver.forSystem(settings.system()),
+                    settings.createDriver(),
                     index,
                     group.next(),
                     new CompactHistoryWriter(historyDirectory, "loop-" + index));

@@ -3,7 +3,6 @@ package io.viewstamp.testkit.load;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
-import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverAdmin;
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.load.GeneratorCommand.Step;
@@ -56,7 +55,7 @@ public final class LoadRun implements AutoCloseable {
     public LoadRun(LoadSettings settings) {
         this.settings = settings;
         namespaces = settings.createPlan().getNamespaces();
-        admin = Driver.forSystem(settings.system()).openAdmin(settings.endpoints());
+        admin = settings.createDriver().openAdmin(settings.endpoints());
         historyDirectory = new TemporaryDirectory(chooseHistoryParent());
     }
 

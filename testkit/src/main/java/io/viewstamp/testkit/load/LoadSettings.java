@@ -1,7 +1,10 @@
 package io.viewstamp.testkit.load;
 
+import io.viewstamp.testkit.cluster.ClusterCredentials;
+import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.workload.LoadPlan;
 import io.viewstamp.testkit.workload.Workload;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +13,7 @@ import java.util.Map;
  *
  * @param jvmOptions extra options of the generator processes, in which {@code {generator}} is replaced by a name
  * @param addressTranslations the address that clients dial instead of an advertised one, to bypass a proxy
+ * @param credentialDirectory see {@link ClusterCredentials}; empty for a cluster without TLS
  * @param cpuList the cores of the generator processes in taskset syntax; empty for no pinning
  */
 public record LoadSettings(
@@ -22,7 +26,8 @@ public record LoadSettings(
         int loopsPerProcess,
         String cpuList,
         List<String> jvmOptions,
-        Map<String, String> addressTranslations) {
+        Map<String, String> addressTranslations,
+        String credentialDirectory) {
 
     /** Leaves room below a limit of 20,000 file descriptors per process. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 19_000;
@@ -31,7 +36,7 @@ public record LoadSettings(
     public static LoadSettings create(Workload workload, List<String> endpoints, long seed) {
         int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), (int)
                 Math.ceil(workload.opsPerSecond() / 7500));
-        return new LoadSettings(workload, "viewstamp", endpoints, seed, "bench-", 1, 1, "", List.of(), Map.of())
+        return new LoadSettings(workload, "viewstamp", endpoints, seed, "bench-", 1, 1, "", List.of(), Map.of(), "")
                 .withCores("", loopCount);
     }
 
@@ -55,7 +60,8 @@ public record LoadSettings(
                 loops,
                 cores,
                 jvmOptions,
-                addressTranslations);
+                addressTranslations,
+                credentialDirectory);
     }
 
     public LoadSettings withTarget(String targetSystem, String prefix) {
@@ -69,7 +75,8 @@ public record LoadSettings(
                 loopsPerProcess,
                 cpuList,
                 jvmOptions,
-                addressTranslations);
+                addressTranslations,
+                credentialDirectory);
     }
 
     public LoadSettings withJvmOptions(List<String> options) {
@@ -83,7 +90,8 @@ public record LoadSettings(
                 loopsPerProcess,
                 cpuList,
                 options,
-                addressTranslations);
+                addressTranslations,
+                credentialDirectory);
     }
 
     public LoadSettings withAddressTranslations(Map<String, String> translations) {
@@ -97,7 +105,30 @@ public record LoadSettings(
                 loopsPerProcess,
                 cpuList,
                 jvmOptions,
-                translations);
+                translations,
+                credentialDirectory);
+    }
+
+    public LoadSettings withCredentials(ClusterCredentials credentials) {
+        return new LoadSettings(
+                workload,
+                system,
+                endpoints,
+                seed,
+                namespacePrefix,
+                processCount,
+                loopsPerProcess,
+                cpuList,
+                jvmOptions,
+                addressTranslations,
+                credentials.directory().toString());
+    }
+
+    Driver createDriver() {
+        Driver driver = Driver.forSystem(system);
+        return credentialDirectory.isEmpty()
+                ? driver
+                : driver.withCredentials(new ClusterCredentials(Path.of(credentialDirectory)));
     }
 
     public LoadPlan createPlan() {

@@ -1,0 +1,100 @@
+package io.viewstamp.cli.command;
+
+import io.viewstamp.client.ClientBuilder;
+import io.viewstamp.security.ClientTls;
+import io.viewstamp.security.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a client command trusts a cluster and identifies itself. None has a secret as its value. */
+final class ClientCredentials {
+    static final List<String> OPTION_NAMES =
+            List.of("--tls-ca", "--tls-certificate", "--tls-key", "--access-token-file");
+
+    private static final String TOKEN_VARIABLE = "VIEWSTAMP_ACCESS_TOKEN";
+
+    @Option(
+            names = "--tls-ca",
+            order = 94,
+            paramLabel = "FILE",
+            description = "Use TLS, and trust these CAs. Default: $VIEWSTAMP_TLS_CA.")
+    @Nullable
+    Path caFile;
+
+    @Option(
+            names = "--tls-certificate",
+            order = 95,
+            paramLabel = "FILE",
+            description = "Default: $VIEWSTAMP_TLS_CERTIFICATE.")
+    @Nullable
+    Path certificateFile;
+
+    @Option(names = "--tls-key", order = 96, paramLabel = "FILE", description = "Default: $VIEWSTAMP_TLS_KEY.")
+    @Nullable
+    Path keyFile;
+
+    @Option(
+            names = "--access-token-file",
+            order = 97,
+            paramLabel = "FILE",
+            description = "Default: $VIEWSTAMP_ACCESS_TOKEN_FILE, or the token in $VIEWSTAMP_ACCESS_TOKEN.")
+    @Nullable
+    Path tokenFile;
+
+    ClientBuilder configureClient(ClientBuilder builder, Map<String, String> environment) {
+        String token = tokenFile != null
+                ? readToken(tokenFile)
+                : environment.getOrDefault(TOKEN_VARIABLE, "").strip();
+        if ((certificateFile == null) != (keyFile == null)) {
+            throw CommandException.ofUsage("--tls-certificate and --tls-key must be given together");
+        }
+        if (caFile == null) {
+            if (certificateFile != null || !token.isEmpty()) {
+                throw CommandException.ofUsage("a certificate or an access token needs --tls-ca");
+            }
+            return builder;
+        }
+        try {
+            builder.tls(
+                    certificateFile == null || keyFile == null
+                            ? ClientTls.loadFiles(caFile)
+                            : ClientTls.loadFiles(new TlsFiles(caFile, certificateFile, keyFile)));
+        } catch (IOException e) {
+            throw CommandException.ofUsage(CommandException.describe(e));
+        }
+        return builder.accessToken(() -> token);
+    }
+
+    /** Returns the variables that give a child process the same options. */
+    Map<String, String> listVariables() {
+        Map<String, String> variables = new HashMap<>();
+        @Nullable Path[] files = {caFile, certificateFile, keyFile, tokenFile};
+        for (int index = 0; index < files.length; index++) {
+            Path file = files[index];
+            if (file != null) {
+                variables.put(
+                        OptionSources.getVariableName(OPTION_NAMES.get(index)),
+                        file.toAbsolutePath().toString());
+            }
+        }
+        return variables;
+    }
+
+    private static String readToken(Path file) {
+        try {
+            String token = Files.readString(file).strip();
+            if (!token.matches("\\p{Graph}{1,1024}")) {
+                throw CommandException.ofUsage(file + " does not contain one token of 1 to 1024 ASCII characters");
+            }
+            return token;
+        } catch (IOException e) {
+            throw CommandException.ofFile("read", file, e);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.viewstamp.etcd;
+
+import io.grpc.Attributes;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.security.AuthenticationException;
+import io.viewstamp.security.Authenticator;
+import io.viewstamp.security.Principal;
+import io.viewstamp.security.Right;
+import java.util.Objects;
+
+/** Checks the caller's own rights, because the embedded client has those of the node. */
+final class CredentialAuthorizer implements Authorizer {
+    /** Where etcd's clients put the result of Authenticate. */
+    private static final Metadata.Key<String> TOKEN_HEADER = Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER);
+
+    @Override
+    public void checkAccess(Attributes connection, Metadata headers, String namespace, Access access) {
+        Principal principal = authenticateCaller(connection, Objects.requireNonNullElse(headers.get(TOKEN_HEADER), ""));
+        if (!principal.hasRight(namespace, access == Access.READ ? Right.READ : Right.WRITE)) {
+            throw EtcdErrors.PERMISSION_DENIED.asRuntimeException();
+        }
+    }
+
+    /** Serves Authenticate. The user is a client's name, and the password is its token, which the answer repeats. */
+    static ServerCall.Listener<Etcd.AuthenticateRequest> startAuthenticate(
+            ServerCall<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> call) {
+        call.request(1);
+        return new ServerCall.Listener<>() {
+            @Override
+            public void onMessage(Etcd.AuthenticateRequest request) {
+                try {
+                    String token = request.getPassword();
+                    if (token.isEmpty()
+                            || !authenticateCaller(call.getAttributes(), token)
+                                    .name()
+                                    .equals(request.getName())) {
+                        throw createFailure("the password is not a token of this client");
+                    }
+                    call.sendHeaders(new Metadata());
+                    call.sendMessage(Etcd.AuthenticateResponse.newBuilder()
+                            .setHeader(Etcd.ResponseHeader.getDefaultInstance())
+                            .setToken(token)
+                            .build());
+                    call.close(Status.OK, new Metadata());
+                } catch (StatusRuntimeException e) {
+                    EtcdErrors.closeCall(call, e);
+                }
+            }
+        };
+    }
+
+    private static Principal authenticateCaller(Attributes connection, String token) {
+        Authenticator authenticator = connection.get(AcceptedConnections.AUTHENTICATOR);
+        if (authenticator == null) {
+            throw createFailure("the connection has closed");
+        }
+        try {
+            return authenticator.authenticateClient(token);
+        } catch (AuthenticationException e) {
+            throw createFailure(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static StatusRuntimeException createFailure(String problem) {
+        return Status.UNAUTHENTICATED.withDescription(problem).asRuntimeException();
+    }
+}

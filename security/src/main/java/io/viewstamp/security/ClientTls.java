@@ -1,0 +1,61 @@
+package io.viewstamp.security;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The TLS settings of clients, which may share one instance. Each new connection reads the files again, on its I/O
+ * thread, so they should be on a local disk. While they are invalid, the previous version stays in use.
+ */
+public final class ClientTls {
+    static final String PROTOCOL = "TLSv1.3";
+
+    private final Supplier<SslContext> currentContext;
+
+    ClientTls(Supplier<SslContext> currentContext) {
+        this.currentContext = currentContext;
+    }
+
+    private ClientTls(ReloadableFiles<SslContext> files) {
+        this(() -> {
+            files.reloadFiles(false);
+            return files.getValue();
+        });
+    }
+
+    /** For a client that is identified by a token. */
+    public static ClientTls loadFiles(Path caFile) throws IOException {
+        return new ClientTls(new ReloadableFiles<>(
+                List.of(caFile),
+                contents -> createBuilder(new ClusterTrustManager(caFile, contents[0]))
+                        .build()));
+    }
+
+    /** For a client that is identified by a certificate. */
+    public static ClientTls loadFiles(TlsFiles files) throws IOException {
+        return new ClientTls(new ReloadableFiles<>(files.listPaths(), contents -> {
+            List<X509Certificate> chain = Pem.parseCertificates(files.certificateFile(), contents[1]);
+            return createBuilder(new ClusterTrustManager(files.caFile(), contents[0]))
+                    .keyManager(Pem.parsePrivateKey(files.keyFile(), contents[2], chain.get(0)), chain)
+                    .build();
+        }));
+    }
+
+    static SslContextBuilder createBuilder(ClusterTrustManager trustManager) {
+        return SslContextBuilder.forClient()
+                .protocols(PROTOCOL)
+                .endpointIdentificationAlgorithm(null)
+                .trustManager(trustManager);
+    }
+
+    /** Adds TLS to a new channel. Nothing is sent on it before the other end has proved to be a node. */
+    public void secureChannel(Channel channel) {
+        channel.pipeline().addLast(currentContext.get().newHandler(channel.alloc()));
+    }
+}

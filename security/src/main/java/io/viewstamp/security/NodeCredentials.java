@@ -1,0 +1,75 @@
+package io.viewstamp.security;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+
+/** One version of a node's {@link TlsFiles}. */
+record NodeCredentials(
+        ClusterTrustManager trustManager,
+        Instant expiry,
+        SslContext outboundContext,
+        SslContext inboundContext,
+        SslContext inboundHttp2Context) {
+
+    /** Refuses a certificate that other nodes with the same CA file would refuse. */
+    static NodeCredentials parseContents(String nodeName, TlsFiles files, byte[][] contents) throws IOException {
+        ClusterTrustManager trustManager = new ClusterTrustManager(files.caFile(), contents[0]);
+        List<X509Certificate> chain = Pem.parseCertificates(files.certificateFile(), contents[1]);
+        PrivateKey key = Pem.parsePrivateKey(files.keyFile(), contents[2], chain.get(0));
+        try {
+            for (boolean asServer : List.of(false, true)) {
+                Identity identity = trustManager.verifyChain(chain.toArray(X509Certificate[]::new), asServer);
+                if (!identity.equals(new Identity(Identity.Kind.NODE, nodeName))) {
+                    throw new CertificateException("it is the certificate of " + identity + ", not node " + nodeName);
+                }
+            }
+        } catch (CertificateException e) {
+            throw new IOException("cannot use " + files.certificateFile() + ": " + e.getMessage(), e);
+        }
+        // A client with a token has no certificate.
+        SslContextBuilder inbound = SslContextBuilder.forServer(key, chain)
+                .protocols(ClientTls.PROTOCOL)
+                .clientAuth(ClientAuth.OPTIONAL)
+                .trustManager(trustManager);
+        return new NodeCredentials(
+                trustManager,
+                chain.get(0).getNotAfter().toInstant(),
+                ClientTls.createBuilder(trustManager).keyManager(key, chain).build(),
+                inbound.build(),
+                inbound.applicationProtocolConfig(new ApplicationProtocolConfig(
+                                ApplicationProtocolConfig.Protocol.ALPN,
+                                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                                ApplicationProtocolNames.HTTP_2))
+                        .build());
+    }
+
+    /** Loads the classes of a handshake, which would otherwise stall an event loop long enough to look like a failure. */
+    void runHandshakeInMemory() {
+        EmbeddedChannel client = new EmbeddedChannel(outboundContext.newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel server = new EmbeddedChannel(inboundContext.newHandler(ByteBufAllocator.DEFAULT));
+        while (!client.outboundMessages().isEmpty()) {
+            transferMessages(client, server);
+            transferMessages(server, client);
+        }
+        client.finishAndReleaseAll();
+        server.finishAndReleaseAll();
+    }
+
+    private static void transferMessages(EmbeddedChannel source, EmbeddedChannel target) {
+        for (Object message = source.readOutbound(); message != null; message = source.readOutbound()) {
+            target.writeInbound(message);
+        }
+    }
+}

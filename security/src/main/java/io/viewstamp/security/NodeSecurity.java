@@ -1,0 +1,161 @@
+package io.viewstamp.security;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds TLS and authentication to all connections of one node. A thread of its own reloads the files, and closes each
+ * connection whose credential has expired, has been revoked or has changed its rights, or that has presented none.
+ */
+public final class NodeSecurity implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
+    private static final long CHECK_INTERVAL_MILLIS = 500;
+    private static final int MAX_QUEUED_HANDSHAKE_COUNT = 4096;
+    private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
+
+    private final ReloadableFiles<NodeCredentials> credentials;
+    private final ReloadableFiles<AccessPolicy> policy;
+    private final ClientTls clientTls;
+    private final Set<TlsAuthenticator> connections = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService checkExecutor;
+
+    /** Keeps signatures off the event loops, where a wave of new clients would delay replication. */
+    private final ExecutorService handshakeExecutor;
+
+    private volatile Verifier verifier;
+
+    private NodeSecurity(
+            String nodeName, TlsFiles files, Path accessFile, Function<String, AccessPolicy> accessFileParser)
+            throws IOException {
+        credentials = new ReloadableFiles<>(
+                files.listPaths(), contents -> NodeCredentials.parseContents(nodeName, files, contents));
+        policy = new ReloadableFiles<>(List.of(accessFile), contents -> {
+            try {
+                return accessFileParser.apply(new String(contents[0], StandardCharsets.UTF_8));
+            } catch (IllegalArgumentException e) {
+                throw new IOException(accessFile + ": " + e.getMessage(), e);
+            }
+        });
+        clientTls = new ClientTls(() -> credentials.getValue().outboundContext());
+        verifier = new Verifier(credentials.getValue().trustManager(), policy.getValue());
+        checkExecutor =
+                Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(nodeName + "-access", true));
+        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        handshakeExecutor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_HANDSHAKE_COUNT),
+                new DefaultThreadFactory(nodeName + "-handshake", true));
+    }
+
+    /**
+     * Loads the files and starts to watch them.
+     *
+     * @param accessFileParser throws {@link IllegalArgumentException} for invalid text
+     * @throws IOException if a file is unreadable or invalid; the message names it
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks throw nothing.
+    public static NodeSecurity start(
+            String nodeName, TlsFiles files, Path accessFile, Function<String, AccessPolicy> accessFileParser)
+            throws IOException {
+        NodeSecurity security = new NodeSecurity(nodeName, files, accessFile, accessFileParser);
+        security.credentials.getValue().runHandshakeInMemory();
+        security.checkExecutor.scheduleWithFixedDelay(
+                security::runChecks, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        security.checkExecutor.scheduleWithFixedDelay(security::warnOfExpiry, 0, 1, TimeUnit.HOURS);
+        return security;
+    }
+
+    /** Appends the TLS handler to the pipeline of an accepted channel. */
+    public Authenticator secureInbound(Channel channel) {
+        return secureChannel(channel, credentials.getValue().inboundContext());
+    }
+
+    /** As {@link #secureInbound}, and selects HTTP/2 in the handshake. */
+    public Authenticator secureInboundHttp2(Channel channel) {
+        return secureChannel(channel, credentials.getValue().inboundHttp2Context());
+    }
+
+    /** Appends the TLS handler to the pipeline of a channel to another node. */
+    public Authenticator secureOutbound(Channel channel) {
+        return secureChannel(channel, credentials.getValue().outboundContext());
+    }
+
+    /** Returns the node's certificate for an embedded client, which has all rights and must check its callers'. */
+    public ClientTls getClientTls() {
+        return clientTls;
+    }
+
+    /** Returns the end of the validity of the node's current certificate. */
+    public Instant getCertificateExpiry() {
+        return credentials.getValue().expiry();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private Authenticator secureChannel(Channel channel, SslContext context) {
+        SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
+        TlsAuthenticator authenticator = new TlsAuthenticator(channel, handler, () -> verifier);
+        channel.pipeline().addLast(handler);
+        connections.add(authenticator);
+        channel.closeFuture().addListener(future -> connections.remove(authenticator));
+        return authenticator;
+    }
+
+    private void runChecks() {
+        credentials.reloadFiles(true);
+        policy.reloadFiles(true);
+        Verifier loaded = new Verifier(credentials.getValue().trustManager(), policy.getValue());
+        // An unchanged instance makes the comparison in each connection trivial.
+        if (!loaded.equals(verifier)) {
+            verifier = loaded;
+        }
+        Instant now = Instant.now();
+        int closedCount = 0;
+        String reason = "";
+        for (TlsAuthenticator connection : connections) {
+            try {
+                connection.recheckGrants(now);
+            } catch (AuthenticationException | RuntimeException e) {
+                connection.closeChannel();
+                closedCount++;
+                reason = String.valueOf(e.getMessage());
+            }
+        }
+        if (closedCount > 0) {
+            LOG.info("Closed {} connections; the last one because {}", closedCount, reason);
+        }
+    }
+
+    private void warnOfExpiry() {
+        if (getCertificateExpiry().isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
+            LOG.warn("The certificate of this node is valid only until {}", getCertificateExpiry());
+        }
+    }
+
+    @Override
+    public void close() {
+        checkExecutor.shutdown();
+        handshakeExecutor.shutdown();
+    }
+}

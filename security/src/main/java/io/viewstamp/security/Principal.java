@@ -1,0 +1,29 @@
+package io.viewstamp.security;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated caller.
+ *
+ * @param rights by namespace name or {@link #ALL_NAMESPACES}
+ */
+public record Principal(String name, Map<String, Right> rights) {
+    /** Covers every namespace, the catalog and the cluster itself. */
+    public static final String ALL_NAMESPACES = "*";
+
+    /** A node, or any caller of a listener without TLS. */
+    public static final Principal UNRESTRICTED = new Principal("unrestricted", Map.of(ALL_NAMESPACES, Right.ADMIN));
+
+    public Principal {
+        rights = Map.copyOf(rights);
+    }
+
+    public boolean hasRight(String namespace, Right required) {
+        return includes(rights.get(namespace), required) || includes(rights.get(ALL_NAMESPACES), required);
+    }
+
+    private static boolean includes(@Nullable Right granted, Right required) {
+        return granted != null && granted.includes(required);
+    }
+}

@@ -1,0 +1,92 @@
+package io.viewstamp.security;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The last valid value of some files. It compares contents, so renames and symbolic links need no special case. */
+final class ReloadableFiles<T> {
+    private static final Logger LOG = LoggerFactory.getLogger(ReloadableFiles.class);
+    private static final int MAX_FILE_BYTES = 16 * 1024 * 1024;
+
+    interface Parser<T> {
+        /** {@code contents} has one element per file. */
+        T parseContents(byte[][] contents) throws IOException;
+    }
+
+    private final List<Path> files;
+    private final Parser<T> parser;
+    private volatile T value;
+    private byte[][] appliedContents;
+    private byte[][] previousContents;
+    private String loggedProblem = "";
+
+    ReloadableFiles(List<Path> files, Parser<T> parser) throws IOException {
+        this.files = files;
+        this.parser = parser;
+        appliedContents = readFiles(files);
+        previousContents = appliedContents;
+        value = parser.parseContents(appliedContents);
+    }
+
+    T getValue() {
+        return value;
+    }
+
+    /**
+     * Blocks. Keeps the value if the files are unreadable or invalid.
+     *
+     * @param requireStable applies only what the previous call has also read, because a half-written file can be valid
+     */
+    synchronized void reloadFiles(boolean requireStable) {
+        try {
+            byte[][] contents = readFiles(files);
+            boolean stable = Arrays.deepEquals(contents, previousContents);
+            previousContents = contents;
+            if (Arrays.deepEquals(contents, appliedContents)) {
+                loggedProblem = "";
+            } else if (stable || !requireStable) {
+                value = parser.parseContents(contents);
+                appliedContents = contents;
+                LOG.info("Reloaded {}", files);
+            }
+        } catch (IOException | RuntimeException e) {
+            String problem = String.valueOf(e.getMessage());
+            if (!problem.equals(loggedProblem)) {
+                loggedProblem = problem;
+                LOG.error("Cannot reload, so the previous version stays in use: {}", problem);
+            }
+        }
+    }
+
+    private static byte[][] readFiles(List<Path> files) throws IOException {
+        byte[][] contents = new byte[files.size()][];
+        for (int index = 0; index < contents.length; index++) {
+            contents[index] = readFile(files.get(index));
+        }
+        return contents;
+    }
+
+    private static byte[] readFile(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            byte[] content = input.readNBytes(MAX_FILE_BYTES);
+            if (input.read() >= 0) {
+                throw new IOException("it exceeds " + MAX_FILE_BYTES + " bytes");
+            }
+            return content;
+        } catch (NoSuchFileException e) {
+            throw new IOException("cannot read " + file + ": no such file", e);
+        } catch (AccessDeniedException e) {
+            throw new IOException("cannot read " + file + ": permission denied", e);
+        } catch (IOException e) {
+            throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.viewstamp.security;
+
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Judges credentials by one version of the CA file and of the access file. */
+record Verifier(ClusterTrustManager trustManager, AccessPolicy policy) {
+    /**
+     * An accepted credential. It stays acceptable to {@code verifier} until {@code expiry}.
+     *
+     * @param identity the holder of the certificate; null if a token identifies the caller
+     */
+    record Grant(Verifier verifier, @Nullable Identity identity, Principal principal, Instant expiry) {}
+
+    /** Either argument may be empty. With both, the certificate must be valid, and the token selects the client. */
+    Grant verifyCredentials(X509Certificate[] chain, String token) throws AuthenticationException {
+        Identity identity = chain.length == 0 ? null : verifyCertificate(chain);
+        Instant expiry = Stream.of(chain)
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElse(Instant.MAX);
+        if (!token.isEmpty()) {
+            AccessPolicy.Token known = verifyToken(token);
+            return new Grant(this, null, known.principal(), known.expiry().isBefore(expiry) ? known.expiry() : expiry);
+        }
+        if (identity == null) {
+            throw new AuthenticationException("the connection has no token and no certificate of a trusted CA");
+        }
+        Principal principal = identity.kind() == Identity.Kind.NODE
+                ? Principal.UNRESTRICTED
+                : policy.clientsByName().get(identity.name());
+        if (principal == null) {
+            throw new AuthenticationException(identity + " is not in the access file");
+        }
+        return new Grant(this, identity, principal, expiry);
+    }
+
+    /** The handshake's own check is not enough: a resumed session skips it, and the CA file can change. */
+    private Identity verifyCertificate(X509Certificate[] chain) throws AuthenticationException {
+        try {
+            Identity identity = trustManager.verifyChain(chain, false);
+            for (X509Certificate certificate : chain) {
+                if (policy.revokedSerialNumbers().contains(certificate.getSerialNumber())) {
+                    throw new AuthenticationException("the certificate of " + identity + " is revoked");
+                }
+            }
+            return identity;
+        } catch (CertificateException e) {
+            throw new AuthenticationException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private AccessPolicy.Token verifyToken(String token) throws AuthenticationException {
+        AccessPolicy.Token known = policy.tokensByHash().get(AccessPolicy.hashToken(token));
+        if (known == null) {
+            throw new AuthenticationException("the token is not in the access file");
+        }
+        if (Instant.now().isAfter(known.expiry())) {
+            throw new AuthenticationException(
+                    "the token of client " + known.principal().name() + " expired at " + known.expiry());
+        }
+        return known;
+    }
+}

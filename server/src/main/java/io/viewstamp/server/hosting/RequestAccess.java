@@ -1,0 +1,130 @@
+package io.viewstamp.server.hosting;
+
+import static io.viewstamp.security.Principal.ALL_NAMESPACES;
+
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.security.Principal;
+import io.viewstamp.security.Right;
+import io.viewstamp.server.transport.RemoteText;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The right that each request needs, applied to one client. A check returns the refusal, or null. */
+final class RequestAccess {
+    private final Principal principal;
+    private final boolean mayUseAllGroups;
+
+    RequestAccess(Principal principal) {
+        this.principal = principal;
+        this.mayUseAllGroups = principal.hasRight(ALL_NAMESPACES, Right.WRITE);
+    }
+
+    /** Returns false if the answer does not depend on the group's namespace, and is yes. */
+    boolean needsGroupCheck(Request request) {
+        // Stream control affects only a stream of this connection, which was checked when it opened.
+        return !mayUseAllGroups && !GroupRequests.isStreamControl(request);
+    }
+
+    /** {@code namespace} is the name that the cluster has published for the request's group id. */
+    @Nullable
+    Response checkGroupRequest(Request request, String namespace) {
+        Right required = switch (request.getBodyCase()) {
+            case RANGE,
+                    READ_TXN,
+                    GET_SESSION,
+                    LIST_SESSIONS,
+                    GET_LEADER,
+                    GET_SHARD_SET,
+                    WATCH,
+                    OBSERVE_LEADER,
+                    WATCH_GRANTS,
+                    GET_NAMESPACE_INFO,
+                    LOCATE_PRIMARY -> Right.READ;
+            default -> Right.WRITE;
+        };
+        if (principal.hasRight(namespace, required)) {
+            return null;
+        }
+        // A client without any right must not learn the name of a group.
+        return createRefusal(
+                request,
+                required,
+                principal.hasRight(namespace, Right.READ) ? "namespace " + namespace : "group " + request.getGroupId());
+    }
+
+    /** Checks a resolve or admin request. The refusal does not depend on whether the namespace exists. */
+    @Nullable
+    Response checkControlRequest(Request request) {
+        if (request.hasResolve()) {
+            return checkRight(request, request.getResolve().getNamespace(), Right.READ);
+        }
+        AdminRequest admin = request.getAdmin();
+        if (admin.hasStatus() && !admin.getStatus().getNamespace().isEmpty()) {
+            return checkRight(request, admin.getStatus().getNamespace(), Right.READ);
+        }
+        if (admin.hasStatus() || admin.hasListNamespaces()) {
+            return principal.rights().isEmpty() ? createRefusal(request, Right.READ, "any namespace") : null;
+        }
+        return checkRight(request, getAdministeredNamespace(admin), Right.ADMIN);
+    }
+
+    /** Forced recovery is the cluster's matter, because it can also rebuild the catalog. */
+    private static String getAdministeredNamespace(AdminRequest admin) {
+        return switch (admin.getBodyCase()) {
+            case CREATE_NAMESPACE -> admin.getCreateNamespace().getNamespace();
+            case DELETE_NAMESPACE -> admin.getDeleteNamespace().getNamespace();
+            case RESIZE_NAMESPACE -> admin.getResizeNamespace().getNamespace();
+            case MOVE_NAMESPACE -> admin.getMoveNamespace().getNamespace();
+            case TRANSFER_PRIMARY -> admin.getTransferPrimary().getNamespace();
+            case IMPORT_KEYS -> admin.getImportKeys().getNamespace();
+            case FINISH_RESTORE -> admin.getFinishRestore().getNamespace();
+            default -> ALL_NAMESPACES;
+        };
+    }
+
+    /** Removes what the client may not read from a status or a list of namespaces. */
+    void filterResponse(Response.Builder response) {
+        if (!response.hasAdmin() || principal.hasRight(ALL_NAMESPACES, Right.READ)) {
+            return;
+        }
+        AdminResponse.Builder admin = response.getAdminBuilder();
+        if (admin.hasNamespaces()) {
+            List<Route> routes = admin.getNamespaces().getNamespacesList().stream()
+                    .filter(route -> principal.hasRight(route.getNamespace(), Right.READ))
+                    .toList();
+            admin.getNamespacesBuilder().clearNamespaces().addAllNamespaces(routes);
+        } else if (admin.hasStatus()) {
+            ClusterStatus.Builder status = admin.getStatusBuilder();
+            List<NamespaceStatus> namespaces = status.getNamespacesList().stream()
+                    .filter(namespace -> principal.hasRight(namespace.getName(), Right.READ))
+                    .toList();
+            status.clearNamespaces().addAllNamespaces(namespaces);
+        }
+    }
+
+    private @Nullable Response checkRight(Request request, String namespace, Right required) {
+        if (principal.hasRight(namespace, required)) {
+            return null;
+        }
+        return createRefusal(
+                request,
+                required,
+                namespace.equals(ALL_NAMESPACES)
+                        ? "the cluster (\"*\")"
+                        : "namespace " + RemoteText.sanitize(namespace));
+    }
+
+    private Response createRefusal(Request request, Right required, String target) {
+        return Failures.createFailure(
+                request.getId(),
+                FailureCode.PERMISSION_DENIED,
+                "client " + principal.name() + " has no " + required.getKey() + " right on " + target);
+    }
+}

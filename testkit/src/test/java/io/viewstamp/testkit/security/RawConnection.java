@@ -1,0 +1,67 @@
+package io.viewstamp.testkit.security;
+
+import com.google.protobuf.MessageLite;
+import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLContext;
+
+/** Frames of the native protocol on a blocking socket, without the checks of the client. */
+final class RawConnection implements AutoCloseable {
+    static final int TIMEOUT_MILLIS = 60_000;
+
+    private final Socket socket;
+    private long nextRequestId = 1;
+
+    RawConnection(Socket socket) throws IOException {
+        this.socket = socket;
+        socket.setSoTimeout(TIMEOUT_MILLIS);
+    }
+
+    static RawConnection connect(String address, SSLContext context) throws IOException {
+        return new RawConnection(
+                context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), parsePort(address)));
+    }
+
+    static int parsePort(String address) {
+        return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    }
+
+    HelloReply sendHello(Hello.Builder hello) throws IOException {
+        sendFrame(hello.setProtocolVersion(Limits.PROTOCOL_VERSION).build());
+        return HelloReply.parseFrom(readFrame());
+    }
+
+    Response callNode(Request.Builder request) throws IOException {
+        sendFrame(request.setId(nextRequestId++).build());
+        return Response.parseFrom(readFrame());
+    }
+
+    void sendFrame(MessageLite message) throws IOException {
+        byte[] bytes = message.toByteArray();
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(Integer.BYTES + bytes.length)
+                        .putInt(bytes.length)
+                        .put(bytes)
+                        .array());
+    }
+
+    byte[] readFrame() throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        byte[] frame = new byte[input.readInt()];
+        input.readFully(frame);
+        return frame;
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
