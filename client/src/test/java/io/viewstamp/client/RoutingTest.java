@@ -72,6 +72,27 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void slowPrimaryCausesProbesOnlyUntilItsDelayIsKnown() {
+        readFrom(a);
+        CompletableFuture<Optional<Entry>> slowRead =
+                client.getNamespace(cluster.route.getNamespace()).getAsync("key");
+        Exchange exchange = a.take(RANGE);
+        loop.advanceMillis(350);
+        assertThat(b.probeCount).isPositive();
+        assertThat(c.probeCount).isZero();
+        loop.advanceMillis(250);
+        assertThat(c.probeCount).isPositive();
+        exchange.respond(createRange(1, false));
+        assertThat(getValue(slowRead)).isEmpty();
+
+        int probeCount = b.probeCount + c.probeCount;
+        startRead();
+        loop.advanceMillis(800);
+        answerRead(a);
+        assertThat(b.probeCount + c.probeCount).isEqualTo(probeCount);
+    }
+
+    @Test
     void failureOfANodeIsRememberedForOtherNamespaces() {
         Route otherRoute = createRoute(5, 0).toBuilder().setNamespace("other").build();
         cluster.route = otherRoute;

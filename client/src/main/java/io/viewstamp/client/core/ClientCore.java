@@ -23,6 +23,7 @@ public final class ClientCore {
     /** Still below the time that nodes need to detect a silent primary, so failover is no slower. */
     private static final long RAISED_SILENCE_TIMEOUT_NANOS = 250 * MILLISECOND_NANOS;
 
+    private static final long MAX_SILENCE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
     private static final long RAISED_SILENCE_PERIOD_NANOS = 10 * SECOND_NANOS;
 
     /** Above this count, entries of unused addresses are discarded. */
@@ -40,6 +41,7 @@ public final class ClientCore {
     private final Alarm alarm;
     private long clusterId;
     private long silenceRaisedUntilNanos;
+    private long raisedSilenceTimeoutNanos;
     private boolean closed;
 
     public ClientCore(ClientSettings settings, ClientLoop loop, Transport transport, RandomGenerator random) {
@@ -114,11 +116,16 @@ public final class ClientCore {
     }
 
     long getSilenceTimeoutNanos(long nowNanos) {
-        return nowNanos < silenceRaisedUntilNanos ? RAISED_SILENCE_TIMEOUT_NANOS : SILENCE_TIMEOUT_NANOS;
+        return nowNanos < silenceRaisedUntilNanos ? raisedSilenceTimeoutNanos : SILENCE_TIMEOUT_NANOS;
     }
 
-    /** Notes that a silent primary was merely slow, so that an overloaded cluster gets fewer probes. */
-    void raiseSilenceTimeout(long nowNanos) {
+    /**
+     * Notes that a primary answered after {@code silenceNanos}, and so was merely slow. The timeout follows that delay,
+     * because probes for every slow call would multiply the load of an overloaded cluster.
+     */
+    void raiseSilenceTimeout(long silenceNanos, long nowNanos) {
+        raisedSilenceTimeoutNanos =
+                Math.min(Math.max(RAISED_SILENCE_TIMEOUT_NANOS, silenceNanos * 3 / 2), MAX_SILENCE_TIMEOUT_NANOS);
         silenceRaisedUntilNanos = nowNanos + RAISED_SILENCE_PERIOD_NANOS;
     }
 

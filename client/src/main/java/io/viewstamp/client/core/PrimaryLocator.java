@@ -120,11 +120,12 @@ final class PrimaryLocator {
 
     /** Notes an answer that only a serving primary gives. */
     void onPrimaryServing(boolean attemptsInFlight, long nowNanos) {
+        long silenceNanos = nowNanos - Math.min(waitingSinceNanos, nowNanos);
         waitingSinceNanos = attemptsInFlight ? nowNanos : NEVER;
         rejectionCount = 0;
         if (searchStartNanos != NEVER) {
             if (searchCausedBySilence) {
-                core.raiseSilenceTimeout(nowNanos);
+                core.raiseSilenceTimeout(silenceNanos, nowNanos);
             }
             endSearch();
             lastProblem = null;
@@ -290,7 +291,7 @@ final class PrimaryLocator {
                 probes.remove(probe);
             }
         }
-        for (String address : listMemberAddresses()) {
+        for (String address : listProbeTargets(nowNanos)) {
             NodeConnection connection = core.getConnection(address);
             if (connection != primary && probes.stream().noneMatch(probe -> probe.connection == connection)) {
                 Probe probe = new Probe(connection, nowNanos);
@@ -302,10 +303,28 @@ final class PrimaryLocator {
             startResolve(nowNanos);
         }
         long searchAgeNanos = nowNanos - searchStartNanos;
-        long maxDelayNanos = Math.min(Math.max(FAILOVER_ROUND_DELAY_NANOS, searchAgeNanos / 8), MAX_RETRY_DELAY_NANOS);
+        long slowPrimaryNanos = searchCausedBySilence ? core.getSilenceTimeoutNanos(nowNanos) / 4 : 0;
+        long maxDelayNanos = Math.min(
+                Math.max(FAILOVER_ROUND_DELAY_NANOS, Math.max(slowPrimaryNanos, searchAgeNanos / 8)),
+                MAX_RETRY_DELAY_NANOS);
         // Nodes notice a broken connection within milliseconds, but silence only after their own timeout.
         long initialDelayNanos = searchCausedBySilence ? maxDelayNanos : INITIAL_RETRY_DELAY_NANOS;
         nextRoundNanos = nowNanos + core.computeBackoffNanos(initialDelayNanos, roundCount++, maxDelayNanos);
+    }
+
+    /**
+     * A silent primary is usually just slow, and each probed member costs a connection. So at first only the member
+     * after the primary is asked, which is the primary of the next view.
+     */
+    private List<String> listProbeTargets(long nowNanos) {
+        List<String> addresses = listMemberAddresses();
+        if (!searchCausedBySilence
+                || primary == null
+                || nowNanos - searchStartNanos >= 3 * core.getSilenceTimeoutNanos(nowNanos)) {
+            return addresses;
+        }
+        String successor = addresses.get((addresses.indexOf(primary.getAddress()) + 1) % addresses.size());
+        return core.getConnection(successor).isSuspected() ? addresses : List.of(successor);
     }
 
     /** Asks any node for the route: at first use, and when all known members may have moved. */
