@@ -12,3 +12,16 @@ say little about an idle machine.
 
 No run reached the full rate, so every p99 is infinite. `forlane-small` at 42d2e6b ran at its full 14,600 ops/s without a
 failure or view change: p99 6.1 ms for reads and 8.2 ms for writes, 4.7 node cores, 10 s after the start of load.
+
+## What overload showed
+
+- **Probing multiplied the load.** At 31e94e5 the generators' loops used 5.4 cores for 38,000 ops/s. A call that waited more
+  than 100-250 ms made its client poll every other member every 60 ms, over new connections. The client now asks one member
+  first and adapts its timeout to the observed delay. One run with that change, and 17 cores taken by other work, achieved
+  87,000 ops/s with 3.8 loop cores and no violation, but 9,149 sessions expired. That run also had an early form of the change
+  to the stall signal, and the noise differed, so the gain of the probing change alone is not measured.
+- **Busy loops were reported as stalled:** 3,098 of 3,647 failure verdicts at 31e94e5; see `failure-detector.md`.
+- **Compilation lasts minutes.** The C2 threads of 60 JVMs used 9.4 cores during the preload, and 4.3-4.7 cores still after
+  the warm-up. Control loops used 1.1-1.4 cores. Stopping at C1 has not been tried.
+- **Lagging watches were compacted,** 24 to 773 per run: history older than 5 s is kept only within 1 MiB.
+- A wrong guess: that the generators merely lacked threads. Going from 10 to 15 and 16 loops did not raise the rate.
