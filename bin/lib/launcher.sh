@@ -9,7 +9,8 @@
 
 source "$root/bin/lib/jdk.sh"
 
-readonly build_root=$root/.build
+# A release archive has no sources, and its one build is in lib/.
+if [[ -d $root/lib/cli ]]; then readonly build_root=$root/lib; else readonly build_root=$root/.build; fi
 
 # Prints "SHA1  PATH" for each build input below the directory $1, in comm's order.
 list_inputs() (
@@ -101,6 +102,12 @@ build_modules() {
 require_modules() {
   local hash
   require_jdk
+  if [[ $build_root == "$root/lib" ]]; then
+    build_directory=$build_root
+    is_built "$@" && return 0
+    echo "viewstamp: this command needs a source checkout" >&2
+    exit 2
+  fi
   inputs=$(list_inputs "$root")
   hash=$(sha1sum <<<"$inputs")
   build_directory=$build_root/${hash:0:12}

@@ -121,6 +121,9 @@ public interface Admin {
     BackupProgress backupNamespace(String namespace, OutputStream output, Consumer<BackupProgress> progress)
             throws IOException;
 
+    /** Reads all of {@code file} and returns its totals. A damaged file fails with {@link InvalidArgumentException}. */
+    BackupProgress verifyBackup(Path file) throws IOException;
+
     /**
      * Verifies all of {@code file}, then creates {@code namespace} from it. Blocks. A damaged file fails with
      * {@link InvalidArgumentException} before anything changes, and an existing namespace with ALREADY_EXISTS.

@@ -1,9 +1,11 @@
 package io.viewstamp.cli.admin;
 
 import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.Route;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 
@@ -23,32 +26,59 @@ import picocli.CommandLine.Command;
 public final class BackupCommand extends TransferCommand {
     @Override
     protected int run(ViewstampClient client) {
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
-            throw CommandException.ofUsage("FILE " + file + " is not a regular file");
-        }
         try {
-            return reportTransfer("backed up", writeAtomically(client.getAdmin()));
+            if (allNamespaces) {
+                backUpAll(client.getAdmin());
+            } else if (Files.exists(file) && !Files.isRegularFile(file)) {
+                throw CommandException.ofUsage("FILE " + file + " is not a regular file");
+            } else {
+                backUpNamespace(client.getAdmin(), getNamespaceName(), Files.exists(file) ? file.toRealPath() : file);
+            }
         } catch (IOException e) {
             throw CommandException.ofFile("write", file, e);
         }
+        return ExitCode.SUCCESS;
     }
 
-    private BackupProgress writeAtomically(Admin admin) throws IOException {
-        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-        Path directory = Objects.requireNonNull(target.getParent());
-        Path partial = Files.createTempFile(directory, target.getFileName() + ".", ".partial");
+    /** The directory appears only when it is complete, and never holds a namespace of an earlier backup. */
+    private void backUpAll(Admin admin) throws IOException {
+        if (Files.exists(file)) {
+            throw CommandException.ofUsage("FILE " + file + " exists, and --all needs a new directory");
+        }
+        List<Route> namespaces = admin.listNamespaces();
+        Path partial = Files.createTempDirectory(getParent(file), file.getFileName() + ".partial");
+        partial.toFile().deleteOnExit();
+        for (Route route : namespaces) {
+            Path target = partial.resolve(route.getNamespace() + FILE_SUFFIX);
+            target.toFile().deleteOnExit();
+            backUpNamespace(admin, route.getNamespace(), target);
+        }
+        moveDurably(partial, file);
+    }
+
+    private void backUpNamespace(Admin admin, String namespaceName, Path target) throws IOException {
+        Path partial = Files.createTempFile(getParent(target), target.getFileName() + ".", ".partial");
         // Covers SIGINT and SIGTERM, which skip the finally block.
         partial.toFile().deleteOnExit();
-        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE);
-                FileChannel directoryChannel = FileChannel.open(directory)) {
+        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel));
-            BackupProgress total = admin.backupNamespace(getNamespaceName(), output, this::reportProgress);
+            BackupProgress total = admin.backupNamespace(namespaceName, output, this::reportProgress);
             channel.force(true);
-            Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-            directoryChannel.force(true);
-            return total;
+            moveDurably(partial, target);
+            reportTransfer("backed up", namespaceName, total);
         } finally {
             Files.deleteIfExists(partial);
         }
+    }
+
+    private static void moveDurably(Path source, Path target) throws IOException {
+        try (FileChannel directoryChannel = FileChannel.open(getParent(target))) {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            directoryChannel.force(true);
+        }
+    }
+
+    private static Path getParent(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 }

@@ -1,18 +1,24 @@
 package io.viewstamp.cli.admin;
 
-import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Text;
 import io.viewstamp.client.BackupProgress;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A backup or restore, with at most one progress line a second on standard error. */
 abstract class TransferCommand extends AdminCommand {
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** With {@code --all}, each namespace is the file with its name and this suffix. */
+    static final String FILE_SUFFIX = ".backup";
+
     @Parameters(paramLabel = "FILE")
     Path file = Path.of("");
+
+    @Option(names = "--all", description = "All namespaces. FILE is then a directory with one NAME.backup for each.")
+    boolean allNamespaces;
 
     private long lastProgressNanos = System.nanoTime();
 
@@ -23,15 +29,14 @@ abstract class TransferCommand extends AdminCommand {
         }
     }
 
-    final int reportTransfer(String verb, BackupProgress total) {
+    final void reportTransfer(String verb, String namespaceName, BackupProgress total) {
         printResult(
-                Text.escapeControls(verb + " namespace " + getNamespaceName() + " as of revision " + total.revision()
-                        + ": " + formatSize(total)),
-                result -> result.put("namespace", getNamespaceName())
+                Text.escapeControls(verb + " namespace " + namespaceName + " as of revision " + total.revision() + ": "
+                        + formatSize(total)),
+                result -> result.put("namespace", namespaceName)
                         .put("revision", total.revision())
                         .put("key_count", total.keyCount())
                         .put("byte_count", total.byteCount()));
-        return ExitCode.SUCCESS;
     }
 
     private static String formatSize(BackupProgress progress) {

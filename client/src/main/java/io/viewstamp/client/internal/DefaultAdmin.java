@@ -87,9 +87,14 @@ final class DefaultAdmin implements Admin {
     }
 
     @Override
+    public BackupProgress verifyBackup(Path file) throws IOException {
+        return BackupFile.readBlocks(file, (block, blockProgress) -> {});
+    }
+
+    @Override
     public BackupProgress restoreNamespace(String name, int replicaCount, Path file, Consumer<BackupProgress> progress)
             throws IOException {
-        BackupProgress total = BackupFile.readBlocks(file, (block, blockProgress) -> {});
+        BackupProgress total = verifyBackup(file);
         progress.accept(new BackupProgress(total.revision(), 0, 0));
         // A backup has no quota. One that nearly fills the default gets room for the accounting overhead and growth.
         long requiredBytes = 2 * total.byteCount() + 256 * total.keyCount();

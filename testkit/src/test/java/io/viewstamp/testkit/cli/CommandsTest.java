@@ -189,6 +189,29 @@ class CommandsTest {
     }
 
     @Test
+    void restoresAllNamespacesOrNone() throws IOException {
+        Path backups = directory.resolve("all");
+        cli.run("namespace create everything").getText();
+        cli.run("put a b -n everything").getText();
+        cli.run("backup --all " + backups).getText();
+        cli.run("backup --all " + backups).assertFailure(2, "exists");
+        cli.run("restore --all " + backups).assertFailure(1, "already exist");
+        assertThat(backups.resolve("default.backup")).isRegularFile();
+
+        Path subset = Files.createDirectory(directory.resolve("subset"));
+        Files.copy(backups.resolve("everything.backup"), subset.resolve("all-first.backup"));
+        Files.writeString(subset.resolve("all-second.backup"), "damaged");
+        cli.run("restore --all " + subset).assertFailure(2, "all-second.backup");
+        assertThat(cli.run("namespace list").getText()).doesNotContain("all-first");
+
+        Files.delete(subset.resolve("all-second.backup"));
+        Files.copy(backups.resolve("everything.backup"), subset.resolve("all-second.backup"));
+        cli.run("restore --all " + subset).getText();
+        assertThat(cli.run("get a -n all-first").getText()).isEqualTo("b");
+        assertThat(cli.run("get a -n all-second").getText()).isEqualTo("b");
+    }
+
+    @Test
     void showsShardOwners() throws IOException {
         CountDownLatch acquired = new CountDownLatch(2);
         ShardListener listener = new ShardListener() {
