@@ -33,7 +33,8 @@ public final class RestoreCommand extends TransferCommand {
     @Override
     protected int run(ViewstampClient client) {
         try {
-            NavigableMap<String, Path> filesByNamespace = allNamespaces ? verifyAll(client.getAdmin()) : findSingleFile();
+            NavigableMap<String, Path> filesByNamespace =
+                    allNamespaces ? verifyAll(client.getAdmin()) : findSingleFile();
             Admin admin = getLongTimeoutAdmin(client);
             for (Map.Entry<String, Path> backup : filesByNamespace.entrySet()) {
                 BackupProgress total =
