@@ -120,11 +120,14 @@ final class ContestedNames {
                 .getGroupId();
         LOG.info("created {} with group_id={}", name, groupId);
         groupIds.put(name, groupId);
-        run.observer
+        Namespace namespace = run.observer
                 .getClient(catalogSide.getFirst())
                 .getNamespace(name)
-                .withTimeout(SUCCESS_TIMEOUT)
-                .put(MARKER_KEY, Long.toString(groupId));
+                .withTimeout(SUCCESS_TIMEOUT);
+        // The client may still route to a predecessor's cut-off primary, where a write has an unknown outcome.
+        Optional<String> marker = namespace.get(MARKER_KEY).map(Entry::valueString);
+        run.checks.check(marker.isEmpty(), "the new group_id=" + groupId + " of " + name + " has marker=" + marker);
+        namespace.put(MARKER_KEY, Long.toString(groupId));
     }
 
     private void expectFailure(String request, String name, List<String> side, Consumer<Admin> call) {

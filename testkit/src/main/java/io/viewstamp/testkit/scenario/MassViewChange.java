@@ -145,7 +145,7 @@ final class MassViewChange implements Scenario {
         }
         run.report
                 .addDecimal(fault + "_view_changes_per_group", viewChanges.getAverage())
-                .addField(fault + "_max_view_changes", viewChanges.getMax())
+                .addField(fault + "_max_view_changes", Math.max(0, viewChanges.getMax()))
                 .addField(fault + "_other_view_change_count", disturbed.size());
         run.checks.check(viewChanges.getMin() > 0, "a group kept its view through the " + fault + " of its primary");
         run.checks.checkTiming(

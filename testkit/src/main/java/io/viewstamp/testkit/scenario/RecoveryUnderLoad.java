@@ -190,7 +190,6 @@ final class RecoveryUnderLoad implements Scenario {
         return normalNanos;
     }
 
-    /** Any later status than recovering is reached through normal. */
     private static void checkStillRecovering(ScenarioRun run, LocalNode node, String situation) {
         String status = getMemberStatus(run, node);
         run.checks.check(status.equals("recovering"), node + " has status=" + status + " " + situation);

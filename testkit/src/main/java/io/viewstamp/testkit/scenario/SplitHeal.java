@@ -129,7 +129,7 @@ final class SplitHeal implements Scenario {
         run.report
                 .addField("old_disk_count", oldDisks.size())
                 .addField("empty_disk_count", nodes.size() - oldDisks.size());
-        // Gives the old and empty replicas time to do harm on their own side.
+        // The restarted nodes run for a while with only their own side's descriptors.
         Thread.sleep(run.size.choose(Duration.ofSeconds(5), Duration.ofSeconds(2)));
     }
 

@@ -1,0 +1,47 @@
+# Fault scenarios on real processes
+
+**Problem.** The failures at scale need checks that can fail, in runs short enough to repeat, and a form for 2 cores.
+
+**Choices.**
+
+- One scenario class serves both sizes. The small size only logs a missed time limit, so no test depends on speed.
+- A failed check or a timed-out wait does not end the run: the faults are removed and the history is still checked.
+- The load bypasses the fault proxy. Clients then reach both sides of a split, and the proxy carries peer traffic only.
+- "Votes on nothing" is checked from outside: links are cut, or the source is killed, so that a quorum needs the recovering
+  replica, and the history must show no answer in that time. Its status alone would be the node's own claim.
+- The 5 s recovery limit counts from the launch of the process, the stricter reading. The time from the first accepted
+  connection is reported beside it.
+- A status lists one group per name, so it cannot show a second one. `split-heal` also compares each node's replica count
+  with its memberships, and each contested group stores its own id.
+
+## Runs
+
+All ran on a shared 32-core VM at load averages of 55-270, so **no time below describes the product on an idle machine**.
+Only one run was at full size, and it failed. The three seeds per scenario at full size are still to be run.
+
+| Commit | Scenario, size, seed | Result |
+|---|---|---|
+| bcd0c78 | `mass-view-change`, full, 101 | **Failed** 7 checks, in 639 s. 58,439,586 operations, no history violation. The run got about 19 cores and achieved 36,854 of 145,000 ops/s. Both failover p99 infinite; time to serve 14.9 s (kill) and 10.2 s (pause); 299 and 57 other groups changed view or epoch; 6,967 sessions expired. |
+| 5e6de2a | `recovery-under-load` with the full-size namespace, rates, links and limits, but 6 nodes and `forlane-minimal`, 201 | **Failed** the 5 s limit twice: 8.2 s (reboot) and 6.9 s (wipe) from the launch, of which 2.9 s and 4.3 s after the first connection. Group p99 154 ms before, 94 and 48 ms during. Converged at 40 Mbit/s in 17.6 s (10.7 s is the link's minimum), with a restarted source in 27.8 s, with a dead one in 28.2 s. No history violation. |
+| e4e433c and its successor | `mass-view-change`, `recovery-under-load`, `catalog-down`, `node-faults`, small on 2 cores, 1 | Passed in 95, 194, 42 and 59 s. The first two started their JVMs 3-5 times more slowly than the others. |
+| the same | `rebalance`, small on 2 cores, 1 | **Failed**: 5-14 replicas per node after the drain. See below. |
+| the same | `split-heal`, small on 2 cores, 1 | **Did not end** within 200 s. See below. |
+| before 570ccda | `rebalance` and `split-heal`, small, 1 | Passed in 131 and 88 s; agreement 1.85 s |
+| 570ccda | `split-heal`, small on 2 cores, 2 | Passed in 111 s; agreement 2.73 s |
+| 5e6de2a | All six, small, 1, as JUnit tests | 243 s in all. Five passed; `split-heal` **failed**. See below. |
+RESULTS
+
+## What failed
+
+- **Stall reports under overload (product).** The full-size run logged 26,410 verdicts of a stalled disk or loop, and each
+  moved primaries. `failure-detector.md` has the fix, whose effect at full size has not been measured. The same run's
+  generators were late with 27 million operations, so the fix alone would not have passed it.
+- **Draining without regard to zones (scenario).** It left one zone with one node, which then held a replica of all 14
+  groups, as zone spreading requires. The scenario now drains from the largest zones; the balance limit is unchanged.
+- **A write through a stale route (scenario).** After a re-creation, the client's first write went to the predecessor's
+  cut-off primary, and correctly ended with an unknown outcome. The scenario now reads first, and requires that this read
+  finds the empty successor.
+- **An unexplained delay.** In the first `split-heal`, a re-creation began 61 s after its deletion, and the run later made no
+  progress for 77 s although the logs showed every group repaired. Both the request's timeout and the keep-alive of the
+  scenario's cached thread pool were 60 s. The pool was replaced and long waits now log their cause. It has not recurred,
+  but the cause was not found.
