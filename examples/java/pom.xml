@@ -11,7 +11,16 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
     <exec.mainClass>example.ShardWorker</exec.mainClass>
+    <!-- The directory maven/ of the release archive. -->
+    <viewstamp.repository>${project.basedir}/../../maven</viewstamp.repository>
   </properties>
+
+  <repositories>
+    <repository>
+      <id>viewstamp-release</id>
+      <url>file://${viewstamp.repository}</url>
+    </repository>
+  </repositories>
 
   <dependencies>
     <dependency>

@@ -1,5 +1,6 @@
 package example;
 
+import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.OutcomeUnknownException;
@@ -9,7 +10,12 @@ import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.UnavailableException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.security.ClientTls;
+import io.viewstamp.security.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -28,7 +34,7 @@ public final class ShardWorker implements ShardListener {
         this.setName = setName;
     }
 
-    public static void main(String[] args) throws InterruptedException {
+    public static void main(String[] args) throws InterruptedException, IOException {
         if (args.length < 2) {
             System.err.println("usage: ShardWorker ENDPOINTS WORKER_NAME [SET [SHARD_COUNT [TTL_SECONDS]]]");
             System.exit(2);
@@ -37,7 +43,7 @@ public final class ShardWorker implements ShardListener {
         int shardCount = args.length > 3 ? Integer.parseInt(args[3]) : 6;
         Duration ttl = Duration.ofSeconds(args.length > 4 ? Long.parseLong(args[4]) : 10);
 
-        ViewstampClient client = ViewstampClient.connect(args[0]);
+        ViewstampClient client = connect(args[0]);
         // Closing releases the shards, so that other workers get them without waiting for the TTL.
         Runtime.getRuntime().addShutdownHook(new Thread(client::close));
         ShardWorker worker = new ShardWorker(client.getNamespace("default"), args[1], setName);
@@ -49,6 +55,18 @@ public final class ShardWorker implements ShardListener {
                 Thread.sleep(STEP_INTERVAL_MILLIS);
             }
         }
+    }
+
+    /** Uses TLS if the variables of the viewstamp command are set. */
+    private static ViewstampClient connect(String endpoints) throws IOException {
+        ClientBuilder builder = ViewstampClient.builder().endpoints(List.of(endpoints.split(",", -1)));
+        if (System.getenv("VIEWSTAMP_TLS_CERTIFICATE") != null) {
+            builder.tls(ClientTls.loadFiles(new TlsFiles(
+                    Path.of(System.getenv("VIEWSTAMP_TLS_CA")),
+                    Path.of(System.getenv("VIEWSTAMP_TLS_CERTIFICATE")),
+                    Path.of(System.getenv("VIEWSTAMP_TLS_KEY")))));
+        }
+        return builder.build();
     }
 
     private void runSession(int shardCount, Duration ttl) throws InterruptedException {
