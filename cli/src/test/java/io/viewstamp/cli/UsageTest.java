@@ -138,6 +138,9 @@ class UsageTest {
     @Test
     void serverRefusesNonLoopbackAddress() throws IOException {
         assertUsageError(runServer("", "--listen=0.0.0.0:7401"), "--insecure");
+        assertUsageError(
+                runServer("", "--listen=127.0.0.1:7401", "--etcd-listen=0.0.0.0:2379"),
+                "--etcd-listen 0.0.0.0:2379 is not a loopback address");
         assertUsageError(runServer("insecure = true", "--listen=0.0.0.0:7401"), "--advertise is required");
     }
 

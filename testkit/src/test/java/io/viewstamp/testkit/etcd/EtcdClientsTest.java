@@ -7,9 +7,12 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.driver.Driver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,13 +21,16 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Unmodified etcd clients, and the example workers, against node processes. */
+/** Unmodified etcd clients, the example workers and a comparison with etcd, against node processes. */
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EtcdClientsTest {
+    private static final int DIFFERENTIAL_ROUND_COUNT = 8;
+
     private static LocalCluster cluster;
     private static String endpoints;
 
@@ -176,6 +182,43 @@ class EtcdClientsTest {
         Programs.requireNode();
         new ShardWorkerCheck(getDefaultNamespace(), "node-set", "node", findExample("node/shard-worker.js"), endpoints)
                 .checkHandoffs();
+    }
+
+    /** -Detcd.seeds=N runs the seeds 1 to N. docs/etcd-api.md lists the intended differences. */
+    @Test
+    @Timeout(3600)
+    void randomRequestsGetSameAnswersAsFromEtcd(@TempDir Path logDirectory) {
+        Programs.requireEtcd();
+        Set<String> errors = new TreeSet<>();
+        int eventCount = 0;
+        for (long seed = 1; seed <= Long.getLong("etcd.seeds", 2); seed++) {
+            String namespace = "seed-" + seed;
+            cluster.createNamespace(namespace, 3);
+            try (EtcdProcesses server =
+                            EtcdProcesses.start(new Driver.Layout(1, List.of(), List.of(), logDirectory), 1);
+                    BlockingEtcdClient etcd = new BlockingEtcdClient(server.getFirstAddress(), "");
+                    BlockingEtcdClient viewstamp =
+                            new BlockingEtcdClient(cluster.getEtcdEndpoints().getFirst(), namespace)) {
+                DifferentialRun run = new DifferentialRun(etcd, viewstamp, seed);
+                run.runRounds(DIFFERENTIAL_ROUND_COUNT);
+                errors.addAll(run.getErrors());
+                eventCount += run.getEventCount();
+            }
+        }
+        assertThat(eventCount).isGreaterThan(500);
+        assertThat(String.join("\n", errors))
+                .contains(
+                        "key is not provided",
+                        "key not found",
+                        "value is provided",
+                        "lease is provided",
+                        "duplicate key",
+                        "too many operations",
+                        "has been compacted",
+                        "future revision",
+                        "lease not found",
+                        "lease already exists",
+                        "too large lease TTL");
     }
 
     /** The verdicts on throughput and latency depend on the machine, so only their presence is checked. */
