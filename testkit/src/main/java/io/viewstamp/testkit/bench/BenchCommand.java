@@ -149,10 +149,8 @@ public final class BenchCommand implements Callable<Integer> {
         if (credentials != null) {
             settings = settings.withCredentials(credentials);
         }
-        if (!cores.generatorCores().isEmpty()) {
-            // The remaining cores serve the kernel's network work and the collector.
-            return settings.withCores(
-                    cores.formatGeneratorCores(), cores.generatorCores().size() * 4 / 5);
+        if (cores.isPinned()) {
+            return cores.pinGenerators(settings);
         }
         return cluster == null && workload.serverCoreCount() > 0
                 ? settings.withCores("", Runtime.getRuntime().availableProcessors() / 2)

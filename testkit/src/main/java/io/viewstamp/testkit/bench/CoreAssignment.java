@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.bench;
 
+import io.viewstamp.testkit.load.LoadSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,11 +10,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Splits the machine's cores between servers and generators. Both lists are empty if nothing is pinned. */
-record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCores) {
+public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCores) {
     private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
 
     /** Gives the servers {@code serverCoreCount} cores, or at most half of {@code cores} on a smaller machine. */
-    static CoreAssignment assignCores(List<Integer> cores, int nodeCount, int serverCoreCount) {
+    public static CoreAssignment assignCores(List<Integer> cores, int nodeCount, int serverCoreCount) {
         int coresPerNode = Math.min(serverCoreCount, cores.size() / 2) / nodeCount;
         if (coresPerNode == 0) {
             return new CoreAssignment(List.of(), List.of());
@@ -25,7 +26,7 @@ record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCo
                 cores.subList(nodeCount * coresPerNode, cores.size()));
     }
 
-    static List<Integer> listAllowedCores() throws IOException {
+    public static List<Integer> listAllowedCores() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
                 .flatMap(line -> parseCpuList(
@@ -47,7 +48,24 @@ record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCo
         return coresByNode.stream().mapToInt(List::size).sum();
     }
 
+    public boolean isPinned() {
+        return !generatorCores.isEmpty();
+    }
+
+    public String formatNodeCores(int nodeIndex) {
+        return formatCpuList(coresByNode.get(nodeIndex));
+    }
+
+    /** Pins the generators. A fifth of their cores is left to the kernel's network work and the collector. */
+    public LoadSettings pinGenerators(LoadSettings settings) {
+        return settings.withCores(formatGeneratorCores(), generatorCores.size() * 4 / 5);
+    }
+
     String formatGeneratorCores() {
-        return generatorCores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        return formatCpuList(generatorCores);
+    }
+
+    private static String formatCpuList(List<Integer> cores) {
+        return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 }

@@ -1,7 +1,7 @@
 package io.viewstamp.testkit.load;
 
 /** One line on a generator's standard input. The generator answers with a {@link Reply} when every loop is done. */
-record GeneratorCommand(Step step, double rateFactor, int shareIndex, int shareCount) {
+record GeneratorCommand(Step step, double rateFactor, String namespace, int shareIndex, int shareCount) {
     enum Step {
         PRELOAD,
         /** Opens connections, sessions and watches, and elects the initial leaders. */
@@ -9,6 +9,7 @@ record GeneratorCommand(Step step, double rateFactor, int shareIndex, int shareC
         /** Adds the other candidates. */
         CAMPAIGN,
         START_OPEN_LOOP,
+        /** Applies to {@code namespace} only, unless that is empty. */
         CHANGE_RATE,
         START_CLOSED_LOOP,
         /** Stops scheduling, and waits for every scheduled operation. */

@@ -76,7 +76,7 @@ final class GeneratorLoop {
                 Futures.forEachInWindow(context.loop, handles.iterator(), CONCURRENT_CONNECTS, WorkerHandle::connect);
             case CAMPAIGN -> runNow(() -> handles.forEach(WorkerHandle::joinElections));
             case START_OPEN_LOOP -> runNow(() -> scheduler.startOpenLoop(command.rateFactor()));
-            case CHANGE_RATE -> runNow(() -> scheduler.setRateFactor(command.rateFactor()));
+            case CHANGE_RATE -> runNow(() -> scheduler.setRateFactor(command.namespace(), command.rateFactor()));
             case START_CLOSED_LOOP -> runNow(scheduler::startClosedLoop);
             case STOP -> scheduler.stop();
             case FINISH_WATCHES ->

@@ -118,9 +118,19 @@ public final class LoadRun implements AutoCloseable {
         startLoad(1.0 / RAMP_STEP_COUNT);
         for (int step = 2; step <= RAMP_STEP_COUNT; step++) {
             Thread.sleep(duration.multipliedBy(2).dividedBy(3L * (RAMP_STEP_COUNT - 1)));
-            runStep(Step.CHANGE_RATE, (double) step / RAMP_STEP_COUNT);
+            changeRate((double) step / RAMP_STEP_COUNT);
         }
         Thread.sleep(duration.dividedBy(3));
+    }
+
+    /** Changes the running open-loop load to {@code rateFactor} times the workload's rates. */
+    public void changeRate(double rateFactor) throws InterruptedException {
+        runStep(Step.CHANGE_RATE, rateFactor);
+    }
+
+    /** As {@link #changeRate}, for one namespace. */
+    public void changeNamespaceRate(String namespace, double rateFactor) throws InterruptedException {
+        runStep(Step.CHANGE_RATE, rateFactor, namespace);
     }
 
     /** Keeps a fixed, large number of operations pending until {@link #stopLoad}. */
@@ -197,13 +207,17 @@ public final class LoadRun implements AutoCloseable {
     }
 
     private void runStep(Step step, double rateFactor) throws InterruptedException {
+        runStep(step, rateFactor, "");
+    }
+
+    private void runStep(Step step, double rateFactor, String namespace) throws InterruptedException {
         List<GeneratorProcess> alive =
                 generators.stream().filter(generator -> !generator.isKilled()).toList();
         if (alive.isEmpty()) {
             throw new IllegalStateException("step " + step + " needs a running generator process");
         }
         for (int i = 0; i < alive.size(); i++) {
-            alive.get(i).sendLine(new GeneratorCommand(step, rateFactor, i, alive.size()));
+            alive.get(i).sendLine(new GeneratorCommand(step, rateFactor, namespace, i, alive.size()));
         }
         for (GeneratorProcess generator : alive) {
             generator.awaitReply(step);

@@ -8,6 +8,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Issues one event loop's share of the operations: at Poisson times, or with a fixed number pending. */
 final class Scheduler {
+    // The errors of operations that were never sent.
+    static final String TOO_MANY_PENDING = "TOO_MANY_PENDING";
+    static final String GENERATOR_LATE = "GENERATOR_LATE";
+
     /** Bounds timer wake-ups. An operation waits up to this long to be sent, and its latency includes the wait. */
     private static final long MIN_TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
@@ -20,13 +24,14 @@ final class Scheduler {
 
     private final LoopContext context;
     private final WorkerHandle[] handles;
-    private final AliasTable handleSampler;
-    private final double opsPerSecond;
+    private final double[] workloadRates;
+    private final double[] rates;
     private final int maxPendingCount;
     private final long timeoutNanos;
     private final Runnable onOperationDone = this::completeOperation;
     private final Runnable tickTask = this::runTick;
 
+    private AliasTable handleSampler;
     private boolean closedLoop;
     private boolean ticking;
     private double meanGapNanos;
@@ -40,7 +45,8 @@ final class Scheduler {
         this.context = context;
         this.handles = handles.toArray(WorkerHandle[]::new);
         handleSampler = new AliasTable(rates);
-        opsPerSecond = Arrays.stream(rates).sum();
+        workloadRates = rates.clone();
+        this.rates = rates.clone();
         maxPendingCount = context.workload.capacitySearch()
                 ? MAX_PENDING_IN_SEARCH / context.settings.countLoops()
                 : MAX_PENDING_OPERATIONS;
@@ -49,12 +55,19 @@ final class Scheduler {
 
     void startOpenLoop(double rateFactor) {
         closedLoop = false;
-        setRateFactor(rateFactor);
+        setRateFactor("", rateFactor);
         startTicking();
     }
 
-    void setRateFactor(double rateFactor) {
-        meanGapNanos = 1e9 / (opsPerSecond * rateFactor);
+    /** Applies to all namespaces if {@code namespace} is empty. */
+    void setRateFactor(String namespace, double rateFactor) {
+        for (int i = 0; i < handles.length; i++) {
+            if (namespace.isEmpty() || namespace.equals(handles[i].namespace.name())) {
+                rates[i] = workloadRates[i] * rateFactor;
+            }
+        }
+        handleSampler = new AliasTable(rates);
+        meanGapNanos = 1e9 / Arrays.stream(rates).sum();
     }
 
     void startClosedLoop() {
@@ -75,7 +88,7 @@ final class Scheduler {
         drained = new CompletableFuture<>();
         nextScheduledNanos = System.nanoTime();
         endNanos = Long.MAX_VALUE;
-        ticking = opsPerSecond > 0;
+        ticking = Arrays.stream(workloadRates).sum() > 0;
         if (ticking) {
             context.schedule(tickTask, 0);
         }
@@ -115,7 +128,7 @@ final class Scheduler {
         boolean write = context.random.nextDouble() < handle.namespace.writeFraction();
         if (pendingCount >= maxPendingCount || nowNanos - scheduledNanos > timeoutNanos) {
             handle.recordDropped(
-                    write, scheduledNanos, pendingCount >= maxPendingCount ? "TOO_MANY_PENDING" : "GENERATOR_LATE");
+                    write, scheduledNanos, pendingCount >= maxPendingCount ? TOO_MANY_PENDING : GENERATOR_LATE);
             return;
         }
         pendingCount++;

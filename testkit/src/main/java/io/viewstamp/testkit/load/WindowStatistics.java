@@ -123,6 +123,12 @@ public final class WindowStatistics {
         return reads.getFailedCount() + writes.getFailedCount();
     }
 
+    /** Returns how many of the failed operations the generators never passed to a client. */
+    public long getUnsentCount() {
+        return errorCounts.getOrDefault(Scheduler.TOO_MANY_PENDING, 0L)
+                + errorCounts.getOrDefault(Scheduler.GENERATOR_LATE, 0L);
+    }
+
     public double getOfferedOpsPerSecond() {
         return (reads.getCount() + writes.getCount()) * 1e9 / (endNanos - startNanos);
     }

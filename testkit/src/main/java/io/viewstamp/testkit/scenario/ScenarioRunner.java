@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.scenario;
 
+import io.viewstamp.testkit.bench.CoreAssignment;
 import io.viewstamp.testkit.bench.Report;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.cluster.ClusterOptions;
@@ -53,9 +54,11 @@ final class ScenarioRunner {
     /** Fills the report and returns the number of violations. Throws if the run could not be set up or checked. */
     long runScenario(Workload workload) throws IOException, InterruptedException {
         LOG.info("starting {} nodes", workload.nodeCount());
-        try (LocalCluster cluster = LocalCluster.start(createClusterOptions(workload));
+        CoreAssignment cores = CoreAssignment.assignCores(
+                CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount());
+        try (LocalCluster cluster = LocalCluster.start(createClusterOptions(workload, cores));
                 ClusterObserver observer = new ClusterObserver(cluster);
-                LoadRun load = new LoadRun(createLoadSettings(workload, cluster))) {
+                LoadRun load = new LoadRun(createLoadSettings(workload, cluster, cores))) {
             ScenarioRun run = new ScenarioRun(size, seed, cluster, observer, load, report);
             load.createNamespaces();
             scenario.arrangeGroups(run);
@@ -66,11 +69,14 @@ final class ScenarioRunner {
         }
     }
 
-    private ClusterOptions createClusterOptions(Workload workload) {
+    private ClusterOptions createClusterOptions(Workload workload, CoreAssignment cores) {
         ClusterOptions options =
                 new ClusterOptions(workload.nodeCount()).setEtcdApi(etcdApi).setHeapMegabytes(size.choose(1024, 256));
         if (size == ScenarioSize.SMALL) {
             options.addJvmOptions(SMALL_JVM_OPTIONS.toArray(String[]::new));
+        }
+        if (cores.isPinned()) {
+            options.setCpuLists(cores::formatNodeCores);
         }
         if (outputDirectory != null) {
             options.setLogDirectory(outputDirectory);
@@ -79,10 +85,13 @@ final class ScenarioRunner {
         return options;
     }
 
-    private LoadSettings createLoadSettings(Workload workload, LocalCluster cluster) {
+    private LoadSettings createLoadSettings(Workload workload, LocalCluster cluster, CoreAssignment cores) {
         LoadSettings settings = LoadSettings.create(
                         workload, etcdApi ? ViewstampEtcdDriver.listEndpoints(cluster) : cluster.getEndpoints(), seed)
                 .withJvmOptions(size.choose(List.of(), SMALL_JVM_OPTIONS));
+        if (cores.isPinned()) {
+            settings = cores.pinGenerators(settings);
+        }
         if (etcdApi) {
             return settings.withTarget(ViewstampEtcdDriver.NAME, settings.namespacePrefix());
         }

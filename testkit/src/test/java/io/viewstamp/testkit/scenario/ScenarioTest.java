@@ -31,6 +31,7 @@ class ScenarioTest {
         "recovery-under-load, dead_source_recovery_ms",
         "split-heal, agreement_ms",
         "rebalance, restart_time_to_balance_ms",
+        "overload, overload_goodput_fraction",
         "catalog-down, wipe_recovery_ms",
         "node-faults, reboot_all_time_to_healthy_ms"
     })
