@@ -1,5 +1,6 @@
 package io.viewstamp.client;
 
+import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 
@@ -30,6 +31,12 @@ public abstract sealed class ViewstampException extends RuntimeException
 
     public static ViewstampException of(FailureCode code, String message) {
         return from(Failure.newBuilder().setCode(code).setMessage(message).build());
+    }
+
+    /** The stack of an I/O thread says nothing about the call, and under overload it is the largest cost of a failure. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return IoThreads.isCurrentThread() ? this : super.fillInStackTrace();
     }
 
     public FailureCode getCode() {

@@ -186,6 +186,21 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void heldBackCallFailsWhenNoAnswerCouldBeInTime() {
+        Namespace limited = namespace.withTimeout(Duration.ofMillis(400));
+        CompletableFuture<Optional<Entry>> rejected = limited.getAsync("key");
+        startRead();
+        List<Exchange> reads = a.takeAll(RANGE);
+        reads.get(0).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
+        // The window is now one call, and the other read holds it.
+        loop.advanceMillis(150);
+        assertThat(rejected).isNotDone();
+        reads.get(1).respond(createRange(1, false, createKeyValue("key", 1)));
+        assertThat(getError(rejected)).isInstanceOf(UnavailableException.class).hasMessageContaining("overloaded");
+        assertThat(a.takeAll(RANGE)).isEmpty();
+    }
+
+    @Test
     void pendingCallsAreBounded() {
         Namespace bounded = cluster.createBuilder().maxPendingCalls(1).build().getNamespace("default");
         lastRead = bounded.getAsync("key");

@@ -33,6 +33,8 @@ public final class Call implements Runnable, RequestTable.Receiver {
 
     /** The id of the attempt in flight, or 0. */
     long requestId;
+    /** The start of the latest attempt. */
+    long sentNanos;
 
     /** The exactly-once number of a write; 0 before its first attempt under the current client id. */
     long requestNumber;

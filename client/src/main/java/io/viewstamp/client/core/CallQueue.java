@@ -4,6 +4,7 @@ import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Limits;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class CallQueue {
     private int window = MAX_WINDOW;
     private int overloadCount;
     private long pausedUntilNanos;
+    /** A slowly decaying maximum of the durations of successful attempts. */
+    private long roundTripNanos;
 
     @Nullable
     Call getHead() {
@@ -91,8 +94,9 @@ final class CallQueue {
         return nextUnsent;
     }
 
-    void markSent(Call call, long requestId) {
+    void markSent(Call call, long requestId, long nowNanos) {
         call.requestId = requestId;
+        call.sentNanos = nowNanos;
         inFlightCount++;
         nextUnsent = call.next;
     }
@@ -110,7 +114,27 @@ final class CallQueue {
         nextUnsent = head;
     }
 
-    void recordSuccess() {
+    /**
+     * Returns the next unsent calls whose deadline is less than two round trips away. In a queue that stays longer
+     * than its timeout, every call would otherwise be sent just before its deadline, and no answer would be in time.
+     */
+    List<Call> listLateCalls(long nowNanos) {
+        long minDeadlineNanos = nowNanos + 2 * roundTripNanos;
+        if (nextUnsent == null
+                || nextUnsent.deadlineNanos >= minDeadlineNanos
+                // Dropping this write would leave a gap in the request numbers.
+                || (nextUnsent.requestNumber != 0 && nextUnsent != head)) {
+            return List.of();
+        }
+        List<Call> calls = new ArrayList<>();
+        for (Call call = nextUnsent; call != null && call.deadlineNanos < minDeadlineNanos; call = call.next) {
+            calls.add(call);
+        }
+        return calls;
+    }
+
+    void recordSuccess(Call call, long nowNanos) {
+        roundTripNanos = Math.max(nowNanos - call.sentNanos, roundTripNanos - roundTripNanos / 16);
         overloadCount = 0;
         window = Math.min(window + 1, MAX_WINDOW);
     }
@@ -130,6 +154,7 @@ final class CallQueue {
         window = MAX_WINDOW;
         overloadCount = 0;
         pausedUntilNanos = 0;
+        roundTripNanos = 0;
     }
 
     void collectCalls(List<Call> calls) {

@@ -117,7 +117,7 @@ public final class NamespaceChannel {
             call.completion.onSuccess(response);
             return;
         } else {
-            queue.recordSuccess();
+            queue.recordSuccess(call, nowNanos);
             if (call.kind == Call.Kind.STREAM) {
                 queue.remove(call);
                 call.deadlineNanos = NEVER;
@@ -130,6 +130,7 @@ public final class NamespaceChannel {
             locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
             call.completion.onSuccess(response);
         }
+        shedLateCalls(nowNanos);
         sendCalls(nowNanos);
     }
 
@@ -140,6 +141,7 @@ public final class NamespaceChannel {
             }
             core.wakeAt(nextDeadlineNanos);
             locator.onTimer(nowNanos);
+            shedLateCalls(nowNanos);
             sendCalls(nowNanos);
         } else {
             nextDeadlineNanos = NEVER;
@@ -230,7 +232,7 @@ public final class NamespaceChannel {
             Request.Builder request =
                     call.requestFactory == null ? writes.createAttempt(call) : call.requestFactory.get();
             long requestId = primary.sendRequest(request.setGroupId(getGroupId()), call, nowNanos);
-            Objects.requireNonNull(call.queue).markSent(call, requestId);
+            Objects.requireNonNull(call.queue).markSent(call, requestId, nowNanos);
         }
     }
 
@@ -330,6 +332,23 @@ public final class NamespaceChannel {
         } else {
             queue.remove(call);
             enqueueCall(call);
+        }
+    }
+
+    /** Renewals and streams are few, and are worth a late attempt. */
+    private void shedLateCalls(long nowNanos) {
+        shedLateCalls(reads, nowNanos);
+        shedLateCalls(writes.getQueue(), nowNanos);
+    }
+
+    private void shedLateCalls(CallQueue queue, long nowNanos) {
+        List<Call> lateCalls = queue.listLateCalls(nowNanos);
+        if (!lateCalls.isEmpty()) {
+            failCalls(
+                    lateCalls,
+                    Failures.create(
+                            FailureCode.UNAVAILABLE,
+                            "namespace '" + name + "' is overloaded, and cannot answer within the timeout"));
         }
     }
 

@@ -10,6 +10,10 @@ public final class IoThreads {
         IS_IO_THREAD.set(true);
     }
 
+    public static boolean isCurrentThread() {
+        return IS_IO_THREAD.get();
+    }
+
     /** Throws {@link IllegalStateException} on a marked thread. */
     public static void checkBlockingAllowed() {
         if (IS_IO_THREAD.get()) {
