@@ -1,6 +1,7 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.function.LongFunction;
@@ -20,6 +21,7 @@ final class GroupCaller implements Caller {
     private final AdmissionControl admission;
     private final AdmissionControl.CallerAccount account;
     private final Long2IntOpenHashMap weightsById = createWeightTable();
+    private final WriteGate writeGate = new WriteGate();
     private int streamCount;
 
     GroupCaller(
@@ -62,6 +64,15 @@ final class GroupCaller implements Caller {
         weightsById.put(requestId, weight);
         admission.addWeight(account, weight);
         return true;
+    }
+
+    boolean tryOpenWrite(long requestId, int weight, Write write) {
+        if (writeGate.isBlocked(write)) {
+            return false;
+        }
+        boolean admitted = tryOpenRequest(requestId, weight, false);
+        writeGate.recordDecision(write, admitted);
+        return admitted;
     }
 
     boolean tryOpenStream(long requestId) {

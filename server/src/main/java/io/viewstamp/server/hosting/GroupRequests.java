@@ -56,10 +56,11 @@ final class GroupRequests {
             caller.getSource().abort("request id=" + requestId + " is already open");
             return;
         }
-        boolean stream = request.hasWatch() || request.hasObserveLeader() || request.hasWatchGrants();
-        boolean admitted = stream
-                ? caller.tryOpenStream(requestId)
-                : caller.tryOpenRequest(requestId, weight, AdmissionControl.isRenewal(request));
+        boolean admitted = switch (request.getBodyCase()) {
+            case WATCH, OBSERVE_LEADER, WATCH_GRANTS -> caller.tryOpenStream(requestId);
+            case WRITE -> caller.tryOpenWrite(requestId, weight, request.getWrite());
+            default -> caller.tryOpenRequest(requestId, weight, AdmissionControl.isRenewal(request));
+        };
         if (!admitted) {
             caller.getSource().send(Failures.createOverloaded(requestId, "the node has too many open requests"));
             return;
