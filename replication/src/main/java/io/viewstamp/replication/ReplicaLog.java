@@ -3,17 +3,20 @@ package io.viewstamp.replication;
 import static io.viewstamp.replication.Invariants.requireAtMost;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** The entries in memory: op-numbers above {@link #getBaseOpNumber}, up to {@link #getOpNumber}. */
 final class ReplicaLog {
     /** Added to each entry's length, so that byte limits also bound the number of entries. */
     private static final int ENTRY_OVERHEAD_BYTES = 48;
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Slot(byte[] entry, long endOffset) {}
+    private static final int MIN_CAPACITY = 16;
 
-    private final ArrayList<Slot> slots = new ArrayList<>();
+    // Parallel arrays: an entry outlives several young collections, whose cost is per object.
+    private final ArrayList<byte[]> entries = new ArrayList<>();
+    private long[] endOffsets = new long[MIN_CAPACITY];
     private long baseOpNumber;
     private long baseOffset;
 
@@ -22,25 +25,24 @@ final class ReplicaLog {
     }
 
     long getOpNumber() {
-        return baseOpNumber + slots.size();
+        return baseOpNumber + entries.size();
     }
 
     byte[] getEntry(long opNumber) {
-        return getSlot(opNumber).entry();
+        return entries.get(getIndex(opNumber));
     }
 
     /** Returns the entries after {@code afterOpNumber} up to {@code lastOpNumber} or about {@code maxBytes}. */
     List<byte[]> getEntries(long afterOpNumber, long lastOpNumber, long maxBytes) {
         long startOffset = getEndOffset(afterOpNumber);
-        var entries = new ArrayList<byte[]>(Math.clamp(lastOpNumber - afterOpNumber, 0, 256));
+        var selected = new ArrayList<byte[]>(Math.clamp(lastOpNumber - afterOpNumber, 0, 256));
         for (long opNumber = afterOpNumber + 1; opNumber <= lastOpNumber; opNumber++) {
-            Slot slot = getSlot(opNumber);
-            entries.add(slot.entry());
-            if (slot.endOffset() - startOffset >= maxBytes) {
+            selected.add(getEntry(opNumber));
+            if (getEndOffset(opNumber) - startOffset >= maxBytes) {
                 break;
             }
         }
-        return entries;
+        return selected;
     }
 
     /** Returns the size of the entries after {@code opNumber}, or the maximum value if some of them are dropped. */
@@ -52,30 +54,36 @@ final class ReplicaLog {
     }
 
     void append(byte[] entry) {
-        slots.add(new Slot(entry, getEndOffset(getOpNumber()) + entry.length + ENTRY_OVERHEAD_BYTES));
+        if (entries.size() == endOffsets.length) {
+            endOffsets = Arrays.copyOf(endOffsets, 2 * endOffsets.length);
+        }
+        endOffsets[entries.size()] = getEndOffset(getOpNumber()) + entry.length + ENTRY_OVERHEAD_BYTES;
+        entries.add(entry);
     }
 
     void truncateAfter(long opNumber) {
         requireAtMost("baseOpNumber", baseOpNumber, "truncation opNumber", opNumber);
-        slots.subList((int) (opNumber - baseOpNumber), slots.size()).clear();
+        entries.subList((int) (opNumber - baseOpNumber), entries.size()).clear();
     }
 
     void dropThrough(long opNumber) {
         baseOffset = getEndOffset(opNumber);
-        slots.subList(0, (int) (opNumber - baseOpNumber)).clear();
+        int droppedCount = (int) (opNumber - baseOpNumber);
+        entries.subList(0, droppedCount).clear();
+        System.arraycopy(endOffsets, droppedCount, endOffsets, 0, entries.size());
         baseOpNumber = opNumber;
     }
 
     void reset(long opNumber) {
-        slots.clear();
+        entries.clear();
         baseOpNumber = opNumber;
     }
 
     private long getEndOffset(long opNumber) {
-        return opNumber == baseOpNumber ? baseOffset : getSlot(opNumber).endOffset();
+        return opNumber == baseOpNumber ? baseOffset : endOffsets[getIndex(opNumber)];
     }
 
-    private Slot getSlot(long opNumber) {
-        return slots.get(Math.toIntExact(opNumber - baseOpNumber - 1));
+    private int getIndex(long opNumber) {
+        return (int) Objects.checkIndex(opNumber - baseOpNumber - 1, entries.size());
     }
 }

@@ -1,7 +1,8 @@
 package io.viewstamp.statemachine;
 
-import java.util.Arrays;
-import java.util.function.Predicate;
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,24 +16,24 @@ final class History {
     /** One change of one key. */
     static final class Change {
         final long revision;
-
         /** A tombstone for a deletion. */
         final byte[] record;
 
         final byte @Nullable [] previous;
 
-        /** The bytes of all earlier changes, from an arbitrary origin. */
-        private final long startOffsetBytes;
-
-        private Change(byte[] record, byte @Nullable [] previous, long startOffsetBytes) {
+        private Change(byte[] record, byte @Nullable [] previous) {
             this.revision = Records.getModRevision(record);
             this.record = record;
             this.previous = previous;
-            this.startOffsetBytes = startOffsetBytes;
         }
     }
 
-    private Change[] ring = new Change[MIN_CAPACITY];
+    // Parallel arrays: a change outlives several young collections, whose cost is per object.
+    private byte[] @Nullable [] records = new byte[MIN_CAPACITY][];
+    private byte[] @Nullable [] previousRecords = new byte[MIN_CAPACITY][];
+    /** The bytes of all earlier changes, from an arbitrary origin. */
+    private long[] startOffsetsBytes = new long[MIN_CAPACITY];
+
     private int head;
     private int size;
     private long endOffsetBytes;
@@ -42,20 +43,23 @@ final class History {
     }
 
     Change getChange(int index) {
-        return ring[(head + index) & (ring.length - 1)];
+        int slot = getSlot(index);
+        return new Change(requireNonNull(records[slot]), previousRecords[slot]);
     }
 
     /** Returns the heap that the changes from {@code index} on keep reachable, beyond the current records. */
     long getBytesFrom(int index) {
-        return index == size ? 0 : endOffsetBytes - getChange(index).startOffsetBytes;
+        return index == size ? 0 : endOffsetBytes - startOffsetsBytes[getSlot(index)];
     }
 
     void append(byte[] record, byte @Nullable [] previous) {
-        if (size == ring.length) {
-            ring = copyChanges(size * 2);
-            head = 0;
+        if (size == records.length) {
+            loadFrom(this, size * 2);
         }
-        ring[(head + size++) & (ring.length - 1)] = new Change(record, previous, endOffsetBytes);
+        int slot = getSlot(size++);
+        records[slot] = record;
+        previousRecords[slot] = previous;
+        startOffsetsBytes[slot] = endOffsetBytes;
         endOffsetBytes += CHANGE_OVERHEAD_BYTES
                 + (previous == null ? 0 : previous.length)
                 + (Records.isTombstone(record) ? record.length : 0);
@@ -64,7 +68,7 @@ final class History {
     Change removeLast() {
         Change change = getChange(size - 1);
         clearSlot(--size);
-        endOffsetBytes = change.startOffsetBytes;
+        endOffsetBytes = startOffsetsBytes[getSlot(size)];
         return change;
     }
 
@@ -73,35 +77,38 @@ final class History {
         for (int index = 0; index < count; index++) {
             clearSlot(index);
         }
-        head = (head + count) & (ring.length - 1);
+        head = getSlot(count);
         size -= count;
-        if (ring.length > MIN_CAPACITY && size < ring.length / 8) {
-            ring = copyChanges(Math.max(MIN_CAPACITY, Integer.highestOneBit(size) * 4));
-            head = 0;
+        if (records.length > MIN_CAPACITY && size < records.length / 8) {
+            loadFrom(this, Math.max(MIN_CAPACITY, Integer.highestOneBit(size) * 4));
         }
     }
 
+    private int getSlot(int index) {
+        return (head + index) & (records.length - 1);
+    }
+
     private void clearSlot(int index) {
-        int slot = (head + index) & (ring.length - 1);
-        Arrays.fill(ring, slot, slot + 1, null);
+        records[getSlot(index)] = null;
+        previousRecords[getSlot(index)] = null;
     }
 
     /** Returns the index of the first change at or after {@code revision}, or the change count. */
     int findRevision(long revision) {
-        return findFirst(change -> change.revision >= revision);
+        return findFirst(index -> getChange(index).revision >= revision);
     }
 
     /** Returns the lowest index from which the changes take at most {@code maxBytes}. */
     int findSuffix(long maxBytes) {
-        return findFirst(change -> endOffsetBytes - change.startOffsetBytes <= maxBytes);
+        return findFirst(index -> getBytesFrom(index) <= maxBytes);
     }
 
-    private int findFirst(Predicate<Change> monotonicCondition) {
+    private int findFirst(IntPredicate monotonicCondition) {
         int low = 0;
         int high = size;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (monotonicCondition.test(getChange(middle))) {
+            if (monotonicCondition.test(middle)) {
                 high = middle;
             } else {
                 low = middle + 1;
@@ -110,12 +117,29 @@ final class History {
         return low;
     }
 
-    /** Returns the changes, oldest first, in a new array of {@code length} elements. */
-    Change[] copyChanges(int length) {
-        Change[] copy = new Change[length];
-        int firstPartLength = Math.min(size, ring.length - head);
-        System.arraycopy(ring, head, copy, 0, firstPartLength);
-        System.arraycopy(ring, 0, copy, firstPartLength, size - firstPartLength);
+    /** Returns a copy that later changes do not affect. */
+    History takeSnapshot() {
+        History copy = new History();
+        copy.loadFrom(this, Math.max(MIN_CAPACITY, Integer.highestOneBit(size) * 2));
         return copy;
+    }
+
+    /** Replaces the contents with those of {@code source}, in new arrays whose {@code capacity} is a power of two. */
+    private void loadFrom(History source, int capacity) {
+        byte[] @Nullable [] newRecords = source.copyRing(source.records, new byte[capacity][]);
+        previousRecords = source.copyRing(source.previousRecords, new byte[capacity][]);
+        startOffsetsBytes = source.copyRing(source.startOffsetsBytes, new long[capacity]);
+        // The length of this array and the head define the slots, so both change last.
+        records = newRecords;
+        head = 0;
+        size = source.size;
+        endOffsetBytes = source.endOffsetBytes;
+    }
+
+    private <A> A copyRing(A ring, A target) {
+        int firstPartLength = Math.min(size, records.length - head);
+        System.arraycopy(ring, head, target, 0, firstPartLength);
+        System.arraycopy(ring, 0, target, firstPartLength, size - firstPartLength);
+        return target;
     }
 }

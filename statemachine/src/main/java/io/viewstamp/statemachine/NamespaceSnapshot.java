@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ final class NamespaceSnapshot implements Snapshot {
     private final long revision;
     private final long compactRevision;
     private final KeyTree tree;
-    private final History.Change[] changes;
+    private final History history;
 
     NamespaceSnapshot(NamespaceState state) {
         SnapshotHeader.Builder builder = SnapshotHeader.newBuilder()
@@ -43,7 +42,7 @@ final class NamespaceSnapshot implements Snapshot {
         revision = state.keys.getRevision();
         compactRevision = state.keys.getCompactRevision();
         tree = state.keys.tree.takeSnapshot();
-        changes = state.keys.history.copyChanges(state.keys.history.getChangeCount());
+        history = state.keys.history.takeSnapshot();
     }
 
     @Override
@@ -60,8 +59,9 @@ final class NamespaceSnapshot implements Snapshot {
         for (byte[] record : records) {
             encoder.writeByteArrayNoTag(record);
         }
-        encoder.writeInt32NoTag(changes.length);
-        for (History.Change change : Arrays.asList(changes).reversed()) {
+        encoder.writeInt32NoTag(history.getChangeCount());
+        for (int index = history.getChangeCount() - 1; index >= 0; index--) {
+            History.Change change = history.getChange(index);
             encoder.writeInt64NoTag(change.revision);
             encoder.writeByteArrayNoTag(
                     change.previous == null ? Records.encodeTombstone(change.record, 0) : change.previous);
