@@ -73,9 +73,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     private void decodeFrames(byte[] buffer, int end) {
         int offset = 0;
+        int frameCount = 0;
         while (offset < end && !closed && inputDuringMove == null) {
             offset = decoder.decodeNext(buffer, offset, end);
+            frameCount++;
         }
+        LoopPacer.getCurrent().addFrames(frameCount);
         if (inputDuringMove != null) {
             int keptBytes = inputDuringMove.length;
             inputDuringMove = Arrays.copyOf(inputDuringMove, keptBytes + end - offset);

@@ -28,7 +28,10 @@ record NettyEventLoop(SingleThreadEventLoop executor) implements EventLoop {
     @Override
     public void executeAfterIteration(Runnable task) {
         try {
-            executor.executeAfterEventLoopIteration(task);
+            executor.executeAfterEventLoopIteration(() -> {
+                task.run();
+                LoopPacer.getCurrent().finishIteration();
+            });
         } catch (RejectedExecutionException e) {
             rethrowUnlessShuttingDown(e);
         }

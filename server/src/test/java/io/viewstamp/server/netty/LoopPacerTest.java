@@ -1,0 +1,37 @@
+package io.viewstamp.server.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LoopPacerTest {
+    private static final long ITERATION_NANOS = 50_000;
+
+    private final LoopPacer pacer = new LoopPacer(0);
+    private long nowNanos;
+
+    /** Runs iterations for 100 ms, and returns the last sleep. */
+    private long runIterations(long framesPerSecond, long iterationNanos) {
+        long sleepNanos = 0;
+        for (long endNanos = nowNanos + 100_000_000; nowNanos < endNanos; ) {
+            long nextNanos = nowNanos + sleepNanos + iterationNanos;
+            pacer.addFrames(
+                    (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000));
+            nowNanos = nextNanos;
+            sleepNanos = pacer.computeSleepNanos(nowNanos);
+        }
+        return sleepNanos;
+    }
+
+    @Test
+    void sleepsOnlyWhileTheFrameRateIsHigh() {
+        assertThat(runIterations(10_000, ITERATION_NANOS)).isZero();
+        assertThat(runIterations(1_000_000, ITERATION_NANOS)).isBetween(ITERATION_NANOS, 1_000_000L);
+        assertThat(runIterations(10_000, ITERATION_NANOS)).isZero();
+    }
+
+    @Test
+    void doesNotSleepAfterLongIterations() {
+        assertThat(runIterations(1_000_000, 2_000_000)).isZero();
+    }
+}
