@@ -11,6 +11,7 @@ import io.viewstamp.statemachine.NamespaceOptions;
  * @param maxPeerQueueBytes buffered messages per peer connection, beyond which messages are dropped
  * @param maxOpenRequests per replica loop; a request counts once more for each 2 KiB of its size
  * @param maxParkMillis how long a request waits for a local replica that is between primaries
+ * @param historyBudgetBytes the history of all busy groups of the node; each keeps its minimum in any case
  */
 public record NodeOptions(
         NamespaceOptions namespace,
@@ -19,10 +20,18 @@ public record NodeOptions(
         long bulkBytesPerSecond,
         int maxPeerQueueBytes,
         int maxOpenRequests,
-        long maxParkMillis) {
+        long maxParkMillis,
+        long historyBudgetBytes) {
 
     public static final NodeOptions DEFAULT = new NodeOptions(
-            NamespaceOptions.DEFAULT, 1024 * 1024, 1, 200L * 1024 * 1024, 32 * 1024 * 1024, 32_768, 500);
+            NamespaceOptions.DEFAULT,
+            1024 * 1024,
+            1,
+            200L * 1024 * 1024,
+            32 * 1024 * 1024,
+            8192,
+            500,
+            Runtime.getRuntime().maxMemory() / 12);
 
     public NodeOptions {
         requirePositive("minCheckpointLogBytes", minCheckpointLogBytes);
@@ -31,6 +40,7 @@ public record NodeOptions(
         requirePositive("maxPeerQueueBytes", maxPeerQueueBytes);
         requirePositive("maxOpenRequests", maxOpenRequests);
         requirePositive("maxParkMillis", maxParkMillis);
+        requirePositive("historyBudgetBytes", historyBudgetBytes);
     }
 
     private static void requirePositive(String name, long value) {

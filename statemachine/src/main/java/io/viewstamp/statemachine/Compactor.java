@@ -12,7 +12,6 @@ import java.util.List;
 final class Compactor {
     private static final int SAMPLES_PER_MAX_AGE = 120;
     private static final int RECENT_SAMPLE_COUNT = 2;
-    private static final int OLD_HISTORY_DIVISOR = 16;
 
     private record Sample(long elapsedMillis, long revision) {}
 
@@ -35,15 +34,17 @@ final class Compactor {
         this.log = log;
     }
 
-    void tick() {
+    /** @param nodeLimitBytes how much history the node has memory for */
+    void tick(long nodeLimitBytes) {
         long elapsedMillis = clock.getElapsedMillis();
         if (elapsedMillis >= nextSampleElapsedMillis) {
             nextSampleElapsedMillis = elapsedMillis + options.maxHistoryAgeMillis() / SAMPLES_PER_MAX_AGE;
             addSample(elapsedMillis);
         }
-        if (keys.history.getBytesFrom(0) > options.maxHistoryBytes()) {
+        long maxBytes = Math.min(options.maxHistoryBytes(), nodeLimitBytes);
+        if (keys.history.getBytesFrom(0) > maxBytes) {
             // The margin keeps a busy namespace from logging a compaction on every tick.
-            raiseTarget(findRevisionWithin(options.maxHistoryBytes() - options.maxHistoryBytes() / 8));
+            raiseTarget(findRevisionWithin(maxBytes - maxBytes / 8));
         }
         if (targetRevision > Math.max(submittedRevision, keys.getCompactRevision())
                 && log.submit(LogEntry.newBuilder().setCompactRevision(targetRevision))) {
@@ -56,7 +57,7 @@ final class Compactor {
         while (elapsedMillis - samples.getFirst().elapsedMillis() >= options.maxHistoryAgeMillis()) {
             raiseTarget(samples.removeFirst().revision());
         }
-        long maxOldBytes = options.maxHistoryBytes() / OLD_HISTORY_DIVISOR;
+        long maxOldBytes = options.getMinHistoryBytes();
         if (samples.size() > RECENT_SAMPLE_COUNT && keys.history.getBytesFrom(0) > maxOldBytes) {
             long recentRevision =
                     samples.get(samples.size() - 1 - RECENT_SAMPLE_COUNT).revision();

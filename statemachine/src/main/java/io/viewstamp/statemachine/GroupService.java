@@ -37,4 +37,7 @@ public interface GroupService {
 
     /** Returns this replica's non-ephemeral keys from {@code fromKey} on, for forced recovery. Empty at the end. */
     List<KeyValue> exportKeys(ByteString fromKey, int maxBytes);
+
+    /** Returns the heap that superseded versions and events use. */
+    long getHistoryBytes();
 }

@@ -27,6 +27,11 @@ public record NamespaceOptions(
         checkPositive("maxResponseBytes", maxResponseBytes);
     }
 
+    /** Returns the history that a namespace may keep regardless of its age within the maximum, and of its node's memory. */
+    public long getMinHistoryBytes() {
+        return maxHistoryBytes / 16;
+    }
+
     private static void checkPositive(String name, long value) {
         if (value <= 0) {
             throw new IllegalArgumentException(name + "=" + value + " is not positive");

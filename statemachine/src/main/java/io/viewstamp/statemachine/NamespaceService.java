@@ -127,4 +127,9 @@ public final class NamespaceService implements GroupService {
         });
         return keyValues;
     }
+
+    @Override
+    public long getHistoryBytes() {
+        return state.keys.history.getBytesFrom(0);
+    }
 }

@@ -260,7 +260,7 @@ final class Primary {
             return;
         }
         streams.tick();
-        compactor.tick();
+        compactor.tick(context.getHistoryLimitBytes());
         sessionTimers.logClockIfDue();
         endElapsedHolds();
         // Probes bound the part of an outage that counts against sessions, and let a cut-off primary end its streams.

@@ -27,4 +27,9 @@ public interface ServiceContext {
 
     /** Returns the node's latest route to this group, for redirects. */
     Route getRoute();
+
+    /** Returns how much history the node has memory for at present, in this group. */
+    default long getHistoryLimitBytes() {
+        return Long.MAX_VALUE;
+    }
 }

@@ -309,6 +309,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
                 getService().tick();
             }
             checkpoints.maintain(running, getService());
+            replicaLoop.getHistoryBudget().addGroup(getService().getHistoryBytes());
         });
         resumeParkedRequests();
     }
@@ -396,6 +397,11 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     @Override
     public void confirmPrimary(Runnable action) {
         Objects.requireNonNull(replica).confirmPrimary(action);
+    }
+
+    @Override
+    public long getHistoryLimitBytes() {
+        return replicaLoop.getHistoryBudget().getLimitBytes();
     }
 
     @Override

@@ -89,7 +89,7 @@ public final class NodeInstance {
                 this::callControlPlane,
                 supervisor::onExitRequired);
         for (Loop loop : transport.getReplicaLoops()) {
-            replicaLoops.add(new ReplicaLoop(loop, context));
+            replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context));
         }
         controlDurability = new DurabilityQueue(transport.getControlLoop());
         dataPlane = new LocalDataPlane(context, runtime, replicaLoops, controlDurability);

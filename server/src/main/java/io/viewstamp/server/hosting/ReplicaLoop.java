@@ -32,6 +32,7 @@ final class ReplicaLoop {
     private final HostingContext context;
     private final DurabilityQueue durability;
     private final AdmissionControl admission;
+    private final HistoryBudget historyBudget;
     private final Long2ObjectMap<HostedGroup> groups = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet deletedGroupIds = new LongOpenHashSet();
     private final LongSet reportedUnknownGroupIds = new LongOpenHashSet();
@@ -46,11 +47,14 @@ final class ReplicaLoop {
     private volatile boolean ticking;
     private volatile long nextTickNanos;
 
-    ReplicaLoop(Loop loop, HostingContext context) {
+    ReplicaLoop(Loop loop, int loopCount, HostingContext context) {
         this.loop = loop;
         this.context = context;
         this.durability = new DurabilityQueue(loop);
         this.admission = new AdmissionControl(context.options().maxOpenRequests());
+        this.historyBudget = new HistoryBudget(
+                context.options().historyBudgetBytes() / loopCount,
+                context.options().namespace());
     }
 
     Loop getLoop() {
@@ -63,6 +67,10 @@ final class ReplicaLoop {
 
     DurabilityQueue getDurability() {
         return durability;
+    }
+
+    HistoryBudget getHistoryBudget() {
+        return historyBudget;
     }
 
     AdmissionControl getAdmission() {
@@ -133,6 +141,7 @@ final class ReplicaLoop {
         for (HostedGroup group : groups.values()) {
             group.tick();
         }
+        historyBudget.updateLimit();
         if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
             groups.values().forEach(HostedGroup::keepMembersConnected);
         }

@@ -57,7 +57,8 @@ public final class Cluster {
                 drawLogUniform(random, 64 << 10, 64 << 20),
                 (int) drawLogUniform(random, 64 << 10, 1 << 20),
                 drawPercent(random, 20) ? 32 : 1024,
-                NodeOptions.DEFAULT.maxParkMillis());
+                NodeOptions.DEFAULT.maxParkMillis(),
+                2 * namespace.maxHistoryBytes());
     }
 
     public void start() {

@@ -49,6 +49,7 @@ abstract class ScriptedFailureTest {
                 bulkBytesPerSecond,
                 defaults.maxPeerQueueBytes(),
                 maxOpenRequests,
-                defaults.maxParkMillis());
+                defaults.maxParkMillis(),
+                1L << 30);
     }
 }
