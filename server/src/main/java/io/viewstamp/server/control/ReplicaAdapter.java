@@ -8,12 +8,20 @@ import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.DataPlane.HostedReplica;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Presents the node's Viewstamped Replication replicas to the protocol-agnostic manager. */
 final class ReplicaAdapter implements ReplicaController {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaAdapter.class);
+
     private final DataPlane dataPlane;
+    private final Set<Long> undecodableGroupIds = new HashSet<>();
 
     ReplicaAdapter(DataPlane dataPlane) {
         this.dataPlane = dataPlane;
@@ -44,7 +52,10 @@ final class ReplicaAdapter implements ReplicaController {
 
     @Override
     public void startReplica(GroupDescriptor descriptor, StartMode mode) {
-        Configuration configuration = Descriptors.decodeConfiguration(descriptor.protocolBytes());
+        Configuration configuration = tryDecodeConfiguration(descriptor);
+        if (configuration == null) {
+            return;
+        }
         switch (mode) {
             case RECOVERY -> dataPlane.startRecoveringReplica(descriptor.groupId(), configuration);
             case RECONFIGURATION -> dataPlane.startLearner(descriptor.groupId(), configuration);
@@ -56,8 +67,26 @@ final class ReplicaAdapter implements ReplicaController {
 
     @Override
     public void announceDescriptor(GroupDescriptor descriptor) {
-        dataPlane.announceConfiguration(
-                descriptor.groupId(), Descriptors.decodeConfiguration(descriptor.protocolBytes()));
+        Configuration configuration = tryDecodeConfiguration(descriptor);
+        if (configuration != null) {
+            dataPlane.announceConfiguration(descriptor.groupId(), configuration);
+        }
+    }
+
+    /**
+     * Gossip stores a descriptor without decoding it. An exception here would reopen the node, which would meet the
+     * same descriptor again, so one group in an unknown format would stop every other group of its members.
+     */
+    private @Nullable Configuration tryDecodeConfiguration(GroupDescriptor descriptor) {
+        try {
+            return Descriptors.decodeConfiguration(descriptor.protocolBytes());
+        } catch (IllegalArgumentException e) {
+            if (undecodableGroupIds.add(descriptor.groupId())) {
+                LOG.error(
+                        "Ignoring epoch {} of group {}: {}", descriptor.epoch(), descriptor.groupId(), e.getMessage());
+            }
+            return null;
+        }
     }
 
     @Override
