@@ -15,6 +15,12 @@ final class Arguments {
     private static final int MAX_NAME_LENGTH = 128;
     private static final Pattern NAMESPACE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
 
+    /**
+     * Half of the greatest revision at which a group can be activated. Every successor of a restored group starts
+     * above its revisions, and a name whose activation is refused can be neither used nor deleted.
+     */
+    private static final long MAX_RESTORED_REVISION = Long.MAX_VALUE / 4;
+
     private Arguments() {}
 
     /** Quotes, escapes and shortens text from a user, for a message or a log. */
@@ -34,6 +40,12 @@ final class Arguments {
     static void checkReplicaCount(int replicaCount) {
         if (replicaCount != 3 && replicaCount != 5) {
             throw reject("replica_count=" + Integer.toUnsignedString(replicaCount) + " must be 3 or 5");
+        }
+    }
+
+    static void checkRestoredRevision(String name, long value) {
+        if (value < 0 || value > MAX_RESTORED_REVISION) {
+            throw reject(name + "=" + value + " must be between 0 and " + MAX_RESTORED_REVISION);
         }
     }
 

@@ -10,6 +10,7 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
+import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.MoveNamespaceRequest;
 import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.Request;
@@ -95,7 +96,13 @@ final class RequestHandler {
                         .build());
             case CREATE_NAMESPACE -> respondRoute(create(request, deadlineNanos));
             case DELETE_NAMESPACE -> respondDone(delete(request, deadlineNanos));
-            case IMPORT_KEYS -> respondDone(catalog.call(request, deadlineNanos));
+            case IMPORT_KEYS -> {
+                for (KeyValue keyValue : request.getImportKeys().getKeys().getKeyValuesList()) {
+                    Arguments.checkRestoredRevision("mod_revision", keyValue.getModRevision());
+                    Arguments.checkRestoredRevision("version", keyValue.getVersion());
+                }
+                yield respondDone(catalog.call(request, deadlineNanos));
+            }
             case FINISH_RESTORE -> respondRoute(finishRestore(request, deadlineNanos));
             case FORCE_RECOVERY -> respondRoute(forceRecovery(request, deadlineNanos));
             case RESIZE_NAMESPACE -> {
@@ -185,10 +192,7 @@ final class RequestHandler {
         if (finish.getGroupId() == 0) {
             throw Arguments.reject("group_id must not be 0");
         }
-        if (finish.getBackupRevision() < 0 || finish.getBackupRevision() > Long.MAX_VALUE / 2) {
-            throw Arguments.reject(
-                    "backup_revision=" + finish.getBackupRevision() + " must be between 0 and " + Long.MAX_VALUE / 2);
-        }
+        Arguments.checkRestoredRevision("backup_revision", finish.getBackupRevision());
         return catalog.callForGroup(request, deadlineNanos);
     }
 

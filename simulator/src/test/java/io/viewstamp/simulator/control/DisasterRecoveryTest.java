@@ -2,6 +2,7 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
@@ -183,6 +184,27 @@ class DisasterRecoveryTest {
         assertThat(cluster.campaign(groupId, 1_000)).isZero();
         cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
         assertThat(cluster.campaign(groupId, 1_000)).isPositive();
+    }
+
+    @Test
+    void restoreRefusesARevisionThatLeavesNoRoomForSuccessors() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = startRestore(cluster, "orders");
+        RangeResponse.Builder backup = RangeResponse.newBuilder().setRevision(Long.MAX_VALUE / 2);
+        backup.addKeyValuesBuilder().setKey(ByteString.copyFromUtf8("key")).setModRevision(Long.MAX_VALUE / 2);
+
+        cluster.runExpectingFailure("n1", importKeys(groupId, backup.build()), FailureCode.INVALID_ARGUMENT);
+        cluster.runExpectingFailure(
+                "n1", finishRestore("orders", groupId, backup.build()), FailureCode.INVALID_ARGUMENT);
+        cluster.run(
+                "n1",
+                finishRestore(
+                        "orders",
+                        groupId,
+                        backup.setRevision(Long.MAX_VALUE / 4).build()));
+
+        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
+        cluster.run("n1", Requests.create("orders"));
     }
 
     @Test
