@@ -17,6 +17,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,28 @@ class ElectionTest extends ScriptedTest {
         renewal.respond(createRenewal(9000));
         assertThat(leadership.isLeader()).isFalse();
         assertThat(losses).containsExactly(LossReason.DEADLINE_PASSED);
+    }
+
+    @Test
+    void retriedOpeningOfASessionCountsFromItsFirstSend() {
+        cluster.renewsSessions = false;
+        CompletableFuture<Session> opening = namespace.openSessionAsync(Duration.ofSeconds(9));
+        a.takeCommand(Command.BodyCase.OPEN_SESSION);
+        loop.advanceMillis(2000);
+        failOverToB();
+        loop.advanceMillis(500);
+        b.takeCommand(Command.BodyCase.OPEN_SESSION)
+                .respond(CommandResult.newBuilder()
+                        .setSession(SessionInfo.newBuilder()
+                                .setSessionId(SESSION_ID + 1)
+                                .setGeneration(2)
+                                .setTtlMillis(9000)));
+
+        CompletableFuture<Leadership> campaign = getValue(opening).campaignAsync("e", "worker");
+        b.take(WATCH_GRANTS).respond(Response.newBuilder().setWatchGrants(GrantsUpdate.getDefaultInstance()));
+        b.takeCommand(CAMPAIGN).respond(createResult(10, SESSION_ID + 1, 10));
+
+        assertThat(getDeadlineMillis(getValue(campaign))).isEqualTo(8100);
     }
 
     @Test

@@ -70,6 +70,8 @@ class NormalOperationTest extends ScriptedGroupTest {
         group.commit("w");
         a.paused = false;
         var read = group.startRead(a);
+        // Without a tick first, nothing but the answer to this round can tell A of the later view.
+        group.settle();
         group.run(1_000);
 
         assertThat(read).isFalse();

@@ -92,7 +92,7 @@ class ReconfigurationTest extends ScriptedGroupTest {
         group.assertConverges("w");
     }
 
-    /** B votes in the new epoch, is wiped, and recovers in the old epoch, whose other members missed the commit. */
+    /** A votes in the new epoch, is wiped, and recovers in the old epoch, whose other members missed the commit. */
     @Test
     void memberThatRecoveredInTheOldEpochRecoversAgainInTheNewOne() {
         group.dropRule = packet -> packet.envelope().epoch() > 0
@@ -115,5 +115,34 @@ class ReconfigurationTest extends ScriptedGroupTest {
         d.startLearner(group.initial);
         group.run(15_000);
         assertThat(d.getStatus()).isEqualTo(ReplicaStatus.RETIRED);
+    }
+
+    /**
+     * The configuration names an incarnation of C that only A has seen. C votes in the new epoch, is rolled back, and
+     * chooses that number again in a group recovery of the old epoch. A and C are the two losses that five tolerate.
+     */
+    @Test
+    void memberThatReusesTheNamedIncarnationRecoversAgainInTheNewEpoch() {
+        TestNode.Disk oldDisk = c.durableDisk;
+        group.dropRule = packet -> packet.to().equals("B")
+                && (packet.envelope().epoch() > 0
+                        || (packet.from().equals("C") && packet.envelope().incarnation() > 0));
+        c.reboot();
+        group.settle();
+        group.reconfigure("A", "B", "C", "D", "E");
+        group.dropRule = packet -> packet.to().equals("B") || packet.to().equals("E");
+        group.commit("w");
+
+        a.kill();
+        group.isolate("D");
+        group.dropRule = packet -> packet.from().equals("E");
+        c.restart(oldDisk, UNVERIFIED);
+        List.of(b, c).forEach(node -> node.replica.declareLost(0, "A"));
+        group.run(3_000);
+
+        assertThat(group.countEvents(ProtocolEvent.GROUP_RECOVERY_COMPLETED)).isEqualTo(1);
+        assertThat(c.replica.getConfiguration().epoch()).isEqualTo(1);
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.RECOVERING);
+        group.assertConverges("w");
     }
 }

@@ -113,16 +113,82 @@ class RecoveryTest extends ScriptedGroupTest {
         group.assertConverges("w");
     }
 
+    /** Only the vote of E, which carries its crash vector, tells B that C has been wiped since C voted. */
+    @Test
+    void discardsACollectedVoteOnceAnotherVoteRevealsALaterIncarnation() {
+        var five = new TestGroup(1, "A", "B", "C", "D", "E");
+        five.dropRule = packet -> !packet.to().equals("B");
+        raiseView(five, "C", "A", 1);
+        five.dropRule = packet -> packet.to().equals("B") || packet.from().equals("B");
+        five.getNode("C").wipe(five.initial);
+        five.run(200);
+        five.dropRule = five.dropRule.or(packet -> packet.to().equals("E"));
+        five.commit("w");
+
+        five.dropRule = packet -> !packet.to().equals("B");
+        raiseView(five, "E", "A", 1);
+
+        assertThat(five.getNode("B").getStatus()).isEqualTo(ReplicaStatus.VIEW_CHANGE);
+        five.assertConverges("w");
+    }
+
+    @Test
+    void doesNotRecoverFromADeposedPrimary() {
+        a.paused = true;
+        group.run(200);
+        group.commit("w");
+        group.dropRule = packet -> packet.from().equals("B") && !packet.is(RecoveryPollResponse.class);
+        c.wipe(group.initial);
+        a.paused = false;
+        group.run(200);
+
+        assertThat(a.serving).isTrue();
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.RECOVERING);
+        group.assertConverges("w");
+    }
+
+    /** A asks C for the log of its vote, which holds "w". By then C runs on an old disk with other entries. */
+    @Test
+    void rolledBackVoterServesNoUncommittedEntries() {
+        a.diskStalled = true;
+        group.dropRule = packet -> packet.to().equals("B");
+        group.submit(a, "discarded1");
+        group.submit(a, "discarded2");
+        TestNode.Disk oldDisk = c.durableDisk;
+        group.heal();
+        group.isolate("C");
+        a.restart();
+        group.settle();
+        group.heal();
+        group.run(1_000);
+        group.dropRule = packet -> packet.to().equals("A");
+        group.commit("w");
+
+        group.heal();
+        group.isolate("B");
+        group.holdRule = packet -> packet.is(Message.GetState.class);
+        raiseView(c, "A", 3);
+        assertThat(group.held).hasSize(1);
+        c.restart(oldDisk, UNVERIFIED);
+        group.deliverHeld();
+
+        assertThat(a.getStatus()).isEqualTo(ReplicaStatus.VIEW_CHANGE);
+        group.assertConverges("w");
+    }
+
+    /** The first entry fills a state transfer message, so "w" arrives only if the recovery asks for it. */
     @Test
     void recoversTheLogThatThePrimaryHoldsOnlyInMemory() {
+        String large = "x".repeat(1_100_000);
         group.holdRule = packet -> packet.is(PrepareOk.class) && packet.from().equals("C");
         group.dropRule = packet -> packet.to().equals("B") && packet.is(Message.Prepare.class);
-        c.wipe(group.initial);
-        group.run(200);
         a.diskStalled = true;
+        group.submit(a, large);
         group.submit(a, "w");
-        a.diskStalled = false;
+        group.dropRule = packet -> packet.is(Message.Prepare.class);
         c.wipe(group.initial);
+        group.settle();
+        a.diskStalled = false;
         group.run(200);
 
         assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
@@ -130,7 +196,7 @@ class RecoveryTest extends ScriptedGroupTest {
                 .isEqualTo(a.replica.getReport().opNumber());
         group.deliverHeld();
         a.kill();
-        group.assertConverges("w");
+        group.assertConverges(large, "w");
     }
 
     /** C gets no Prepare after the wipe, so only the recovery can give it the entry that it had acknowledged. */
@@ -164,8 +230,12 @@ class RecoveryTest extends ScriptedGroupTest {
         group.deliverHeld();
         commitWithoutC("w");
 
-        group.isolate("A");
+        // B chooses its incarnation, but gets no further.
+        group.dropRule = packet -> packet.is(Message.Recovery.class);
         b.restart(oldDisk, UNVERIFIED);
+        startViews.forEach(group::deliver);
+        group.run(100);
+        group.isolate("A");
         startViews.forEach(group::deliver);
         group.run(10_000);
         assertThat(b.getStatus()).isEqualTo(ReplicaStatus.RECOVERING);

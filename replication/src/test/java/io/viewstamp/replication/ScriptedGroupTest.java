@@ -17,8 +17,13 @@ abstract class ScriptedGroupTest {
 
     /** Makes {@code node} promise {@code view}, as a message from {@code sender} in that view does. */
     void raiseView(TestNode node, String sender, long view) {
-        node.replica.onMessage(
-                sender, new Envelope(0, view, ReplicaContext.NO_INCARNATION, new Message.StartViewChange()));
+        raiseView(group, node.name, sender, view);
+    }
+
+    static void raiseView(TestGroup group, String node, String sender, long view) {
+        group.getNode(node)
+                .replica
+                .onMessage(sender, new Envelope(0, view, ReplicaContext.NO_INCARNATION, new Message.StartViewChange()));
         group.settle();
     }
 }

@@ -145,4 +145,15 @@ class ViewChangeTest extends ScriptedGroupTest {
         group.settle();
         assertThat(c.serving).isTrue();
     }
+
+    @Test
+    void logOfALaterViewWinsOverALongerLog() {
+        group.isolate("A");
+        List.of("x", "y", "z").forEach(command -> group.submit(a, command));
+        group.run(200);
+        group.commit("w");
+        b.kill();
+
+        group.assertConverges("w");
+    }
 }
