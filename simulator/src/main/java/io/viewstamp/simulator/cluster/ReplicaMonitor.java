@@ -32,6 +32,7 @@ public final class ReplicaMonitor {
         final Map<Long, byte[]> commandsByOpNumber = new HashMap<>();
         final TreeMap<Long, Configuration> configurationsByEpoch = new TreeMap<>();
         final Map<String, ReplicaReport> reportsByNode = new TreeMap<>();
+        final ProtocolInvariants invariants = new ProtocolInvariants();
     }
 
     ReplicaMonitor(Scheduler scheduler) {
@@ -138,7 +139,10 @@ public final class ReplicaMonitor {
 
     private void checkReport(String node, long groupId, ReplicaReport report) {
         Group group = getGroup(groupId);
-        group.reportsByNode.put(node, report);
+        String violation = group.invariants.findViolation(node, group.reportsByNode.put(node, report), report);
+        if (violation != null) {
+            reportViolation(node + " in group " + groupId + " " + violation + ": " + describeReport(report));
+        }
         Configuration configuration = report.configuration();
         Configuration expected = group.configurationsByEpoch.putIfAbsent(configuration.epoch(), configuration);
         if (expected != null && !expected.members().equals(configuration.members())) {

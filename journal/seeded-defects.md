@@ -1,0 +1,91 @@
+# Seeded defects
+
+## Problem
+
+A passing fault test proves little unless it fails when the protocol is wrong. 49 defects were inserted one at a time
+into a copy of commit 58ad164. Each ran against the committed tests of its module (for the control plane, the scripted
+whole-node tests), and separately against `simulate --seed 1`, until the first failure or 150 seeds; 50 for the later
+ones, because the machine was overloaded. Without a defect all of these pass.
+
+## Result
+
+The tests missed 8 defects at first, and now catch all 49. The simulator caught 21 and missed 28.
+
+| Defect | A test that fails | Simulator |
+|---|---|---|
+| A backup acknowledges before its sync | `NormalOperationTest.commitsOnlyWhatAQuorumHasSynced` | seed 21 |
+| A read needs no quorum | `NormalOperationTest.confirmsAReadOnlyWithARoundThatBeganAfterIt` | seed 123 |
+| No crash vectors: messages and votes of superseded incarnations count | `RecoveryTest.discardsTheVoteOfAnEarlierIncarnation` | missed in 150 |
+| Group recovery on a mere majority | `RecoveryTest.groupRecoveryNeedsEveryMember` | seed 1 |
+| An empty disk starts in startup mode in epoch 0 | `PlacementTest.oldDescriptorNeverStartsWipedNodesAsANewGroup` | seed 6 |
+| A new primary expires sessions without waiting | `SessionTest.noSessionEndsBeforeTheDeadlineOfAnAcknowledgedRenewal` | seed 4 |
+| Checkpoints omit the client table | `ClientTableTest.retryAfterAViewChangeAppliesOnce` | seed 1 |
+| Messages leave before the metadata is durable | `ViewChangeTest.sendsNoVoteBeforeItsPromiseIsDurable` | seed 2 |
+| A repeated StartView is installed again | `ViewChangeTest.ignoresADelayedStartView` | missed in 150 |
+| A backup truncates and adopts the view before the transfer | `ViewChangeTest.keepsItsLogUntilTheLogOfTheLaterViewHasArrived` | seed 4 (new check) |
+| A restarted primary resumes its view | `ViewChangeTest.restartedPrimaryStartsAViewChangeEvenIfNobodySuspectsIt` | seed 10 |
+| Recovery reaches only the primary's durable op-number | `RecoveryTest.recoversTheLogThatThePrimaryHoldsOnlyInMemory` **(missed at first)** | missed in 150 |
+| A replaced member drops its state at once | `ReconfigurationTest.replacedMemberKeepsItsStateUntilANewMajorityHasIt` | missed in 50 |
+| A replaced member drops its state once one new member has it | `RandomScheduleTest` | missed in 50 |
+| `nextEpochForgotten` is ignored | `ReconfigurationTest.memberThatReusesTheNamedIncarnationRecoversAgainInTheNewEpoch` **(missed at first)** | missed in 150 |
+| Any incarnation enters an epoch without recovery | `ReconfigurationTest.newMembersThatRebootWithoutTheEpochsStateFetchItFromThePreviousOnes` | missed in 50 |
+| A corrupt log keeps its last normal view | `RecoveryTest.corruptLogNeverWinsGroupRecovery` | seed 5 (new check) |
+| The primary counts itself before its sync | `NormalOperationTest.countsThePrimaryOnlyAfterItsOwnSync` | seed 39 |
+| A read joins a round that began before it | `NormalOperationTest.confirmsAReadOnlyWithARoundThatBeganAfterIt` | missed in 50 |
+| The longest log wins a view change | `ViewChangeTest.logOfALaterViewWinsOverALongerLog` (new) | missed in 50 |
+| A primary serves before an entry of its view commits | `ViewChangeTest.servesOnlyAfterAQuorumHasInstalledTheView` | seed 1 |
+| A collected vote outlives its incarnation | `RecoveryTest.discardsACollectedVoteOnceAnotherVoteRevealsALaterIncarnation` **(missed at first)** | missed in 50 |
+| Crash vectors are not merged from third parties | `RecoveryTest.discardsACollectedVoteOnceAnotherVoteRevealsALaterIncarnation` **(missed at first)** | missed in 50 |
+| The new incarnation comes from the disk alone | `RecoveryTest.discardsTheVoteOfAnEarlierIncarnation` | missed in 50 |
+| Recovery needs only the primary's answer | `RecoveryTest.doesNotRecoverFromADeposedPrimary` **(missed at first)** | missed in 50 |
+| A recovering member accepts any StartView of its view | `RecoveryTest.rolledBackMemberIgnoresADuplicateStartViewOfAGroupRecovery` **(missed at first)** | missed in 50 |
+| An unverified disk resumes without recovery | `RecoveryTest.oldDiskWaitsWhileTheOtherHolderOfAWriteIsCutOff` | seed 4 |
+| Recovery drops the uncommitted suffix when it begins | `RecoveryTest.rebootedReplicaKeepsItsUncommittedSuffix` | seed 2 |
+| Truncation leaves the durable op-number unchanged | `RandomScheduleTest` | missed in 50 |
+| Any replica serves uncommitted entries | `RecoveryTest.rolledBackVoterServesNoUncommittedEntries` **(missed at first)** | missed in 50 |
+| A WAL behind its watermark counts as current | `StorageCrashTest.keepsAVerdictAfterACrashAtEveryOperationOfTheStart` | missed in 150 |
+| The watermark never advances | `StorageCrashTest.keepsDurableWritesAfterACrashAtEveryOperation` | missed in 150 |
+| The watermark of an earlier boot counts | `LocalStorageTest.staysUnverifiedAfterARebootUntilTheGroupWritesMetadata` | missed in 150 |
+| The WAL is never synced | `StorageCrashTest.keepsDurableWritesAfterACrashAtEveryOperation` | seed 2 |
+| Damage inside the WAL counts as a torn tail | `StorageCrashTest.reportsEveryDamagedSectorAndMissingFileThatMatters` | missed in 150 |
+| A checkpoint's directory entry is not synced | `StorageCrashTest.keepsDurableWritesAfterACrashAtEveryOperation` | seed 13 |
+| A retried write executes again | `ClientTableTest.retryAfterAViewChangeAppliesOnce` | seed 1 |
+| A renewal succeeds behind an appended expiry | `SessionTest.renewalBehindAnAppendedExpiryWaitsForItsOutcome` | missed in 150 |
+| A revoked leader's successor is granted at once | `ElectionTest.successorOfARevokedLeaderWaitsAFullTtlAcrossViewChanges` | seed 23 |
+| A write's fence is not checked | `ElectionTest.pausedOwnerIsFencedAfterItsSessionExpires` | seed 1 |
+| A renewal's deadline counts from the answer to its retry | `ElectionTest.retriedRenewalCountsFromItsFirstSend` | missed in 150 |
+| A new session's deadline counts from the answer to its retry | `ElectionTest.retriedOpeningOfASessionCountsFromItsFirstSend` **(missed at first)** | missed in 50 |
+| A rejected retry is reported as not applied | `WriteTest.timeoutAfterAnUnansweredAttemptIsUnknownEvenIfTheRetryWasRejected` | seed 1 |
+| A group serves before the catalog has committed it | `NamespaceLifecycleTest.groupWhoseStartReportsAreLostNeverServes` | missed in 50 |
+| A start request for an earlier process is accepted | `ClusterControllerTest.startupRequestForAnEarlierProcessIsRefused` | missed in 50 |
+| Deletion does not wait for grants | `NamespaceLifecycleTest.deletionWaitsOutGrantsAndTheSuccessorStartsAboveThem` | seed 8 |
+| Forced recovery asks for the old group id | `DisasterRecoveryTest.forcedRecoveryUsesANewGroupThatAReturningMemberCannotJoin` | missed in 50 |
+| Forced recovery continues at the survivor's revision | `DisasterRecoveryTest.forcedRecoveryUsesANewGroupThatAReturningMemberCannotJoin` | missed in 50 |
+| Replicas of a replaced or deleted group keep running | `DisasterRecoveryTest.forcedRecoveryUsesANewGroupThatAReturningMemberCannotJoin` | missed in 50 |
+
+## Tests that passed with their own defect present
+
+| Test | Why | Change |
+|---|---|---|
+| `neverConfirmsAReadOnADeposedPrimary` | The first tick told the primary of the later view, before its read round began | The round runs before any tick |
+| `recoversTheLogThatThePrimaryHoldsOnlyInMemory` | The primary's disk resumed before the recovery began | It stays stalled, and the last entry needs a second transfer message |
+| `rolledBackMemberIgnoresADuplicateStartViewOfAGroupRecovery` | The member could not choose an incarnation, so a weaker guard sufficed | StartView also arrives after that step |
+| `memberThatRecoveredInTheOldEpochRecoversAgainInTheNewOne` | The recovered incarnation is not the named one, which is a separate guard | Kept; a new test reuses the named number |
+
+Two of these rules overlap with others, and no schedule was found in which their absence alone loses a write. Their
+tests check the rule itself.
+
+- With recovery to the durable op-number only, the durability barrier still makes the primary sync its whole log before
+  its answer leaves.
+- An incarnation number repeats only if its recovery never reached a quorum of the old epoch. In the one schedule found,
+  a growth from three to five with a declared loss, the new epoch's crash vectors would still reject the member later.
+
+## The simulator
+
+Most of its misses need two or three faults within milliseconds before a client sees anything. `ProtocolInvariants` now
+checks three states that precede such a loss: a log that is shorter than its last normal view began, a recovery into a
+view below one that had served, and a replaced member that drops its state early. The first turned two defects from
+"missed in 150" into failures within five seeds. The other two have not caught their defects in this few seeds.
+
+The simulator still cannot see a vote of a superseded incarnation, or a duplicated StartView, which TCP rarely delivers.
+`RandomScheduleTest` and the scripted tests are the evidence for those rules, and a long simulator run is not.
