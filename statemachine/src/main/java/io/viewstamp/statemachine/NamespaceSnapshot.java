@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -82,20 +83,33 @@ final class NamespaceSnapshot implements Snapshot {
                     "snapshot version=" + version + " is unknown; this build reads version " + FORMAT_VERSION);
         }
         SnapshotHeader header = decoder.readMessage(SnapshotHeader.parser(), ExtensionRegistryLite.getEmptyRegistry());
-        NamespaceState state = new NamespaceState();
-        state.lifecycle = header.getLifecycle();
-        state.settings = header.getSettings();
-        state.quotaBytes = header.getQuotaBytes();
-        state.sessions.restoreState(header);
-        state.elections.restoreState(header, state.sessions);
-        state.clients.restoreState(header);
-        state.effects.clear();
+        NamespaceState state = restoreHeader(header);
         long revision = decoder.readInt64();
         state.keys.setRevisions(revision, decoder.readInt64());
         for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
             state.keys.load(readRecord(decoder));
         }
         readHistory(decoder, state.keys);
+        return state;
+    }
+
+    private static NamespaceState restoreHeader(SnapshotHeader header) throws IOException {
+        if (header.getLifecycle() == NamespaceInfo.Lifecycle.UNRECOGNIZED) {
+            throw new IOException("the snapshot's lifecycle=" + header.getLifecycleValue() + " is unknown");
+        }
+        NamespaceState state = new NamespaceState();
+        state.lifecycle = header.getLifecycle();
+        state.settings = header.getSettings();
+        state.quotaBytes = header.getQuotaBytes();
+        try {
+            state.sessions.restoreState(header);
+            state.elections.restoreState(header, state.sessions);
+            state.clients.restoreState(header);
+        } catch (RuntimeException e) {
+            // An unchecked exception would fail the storage of the whole node that receives this snapshot.
+            throw new IOException("the snapshot's sessions, elections and holds contradict each other: " + e, e);
+        }
+        state.effects.clear();
         return state;
     }
 

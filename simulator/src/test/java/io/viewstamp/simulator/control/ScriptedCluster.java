@@ -45,7 +45,7 @@ import java.util.stream.Stream;
 public final class ScriptedCluster {
     static final long CLUSTER_ID = 42;
 
-    public final Scheduler scheduler = new Scheduler(Boolean.getBoolean("trace") ? System.out : null);
+    public final Scheduler scheduler;
     public final SimulatedNetwork network;
 
     /** Receives the node and the group id whenever a replica starts or changes its status. */
@@ -60,10 +60,11 @@ public final class ScriptedCluster {
 
     /** Starts the nodes without initializing them. Dead members are not replaced within the duration of a test. */
     ScriptedCluster(int nodeCount, long seed) {
-        this(nodeCount, seed, NodeOptions.DEFAULT);
+        this(createScheduler(), nodeCount, seed, NodeOptions.DEFAULT);
     }
 
-    private ScriptedCluster(int nodeCount, long seed, NodeOptions nodeOptions) {
+    private ScriptedCluster(Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions) {
+        this.scheduler = scheduler;
         this.nodeOptions = nodeOptions;
         random = new SplittableRandom(seed);
         network = new SimulatedNetwork(scheduler, random.split());
@@ -82,7 +83,16 @@ public final class ScriptedCluster {
     }
 
     public static ScriptedCluster startInitialized(int nodeCount, long seed, NodeOptions nodeOptions) {
-        ScriptedCluster cluster = new ScriptedCluster(nodeCount, seed, nodeOptions);
+        return startInitialized(createScheduler(), nodeCount, seed, nodeOptions);
+    }
+
+    private static Scheduler createScheduler() {
+        return new Scheduler(Boolean.getBoolean("trace") ? System.out : null);
+    }
+
+    public static ScriptedCluster startInitialized(
+            Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions) {
+        ScriptedCluster cluster = new ScriptedCluster(scheduler, nodeCount, seed, nodeOptions);
         requireSuccess(cluster.await(cluster.sendInit("n1", CLUSTER_ID, cluster.getNodeNames())));
         cluster.run(
                 "n1",
