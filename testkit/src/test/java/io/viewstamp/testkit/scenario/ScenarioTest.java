@@ -67,7 +67,8 @@ class ScenarioTest {
                 .withField("node_count", 3);
         Report report = new Report();
 
-        assertThat(new ScenarioRunner(failing, ScenarioSize.SMALL, 1, logDirectory, report).runScenario(workload))
+        assertThat(new ScenarioRunner(failing, ScenarioSize.SMALL, 1, false, logDirectory, report)
+                        .runScenario(workload))
                 .isEqualTo(2);
         report.print(new PrintWriter(output), true);
         assertThat(output.toString())
