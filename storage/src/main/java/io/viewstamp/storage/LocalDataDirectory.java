@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class LocalDataDirectory implements DataDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(LocalDataDirectory.class);
     private static final int DIRECT_ALIGNMENT_BYTES = 4096;
+    private static final int MIN_ALIGNED_BUFFER_BYTES = 256 * 1024;
+    private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = new ThreadLocal<>();
 
     /** Closing any descriptor of a file drops the process's POSIX lock on it, so a second attempt must not open it. */
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
@@ -89,12 +91,12 @@ public final class LocalDataDirectory implements DataDirectory {
 
     @Override
     public DataFile openForReading(String name) throws IOException {
-        return new ChannelFile(name, FileChannel.open(path.resolve(name), READ));
+        return new ChannelFile(name, FileChannel.open(path.resolve(name), READ), false);
     }
 
     @Override
     public DataFile openForWriting(String name) throws IOException {
-        return new ChannelFile(name, FileChannel.open(path.resolve(name), CREATE, WRITE));
+        return new ChannelFile(name, FileChannel.open(path.resolve(name), CREATE, WRITE), false);
     }
 
     /** Uses direct I/O where the file system allows it; blocks must then be multiples of 4 KiB. */
@@ -102,7 +104,8 @@ public final class LocalDataDirectory implements DataDirectory {
     public DataFile openForBlockWriting(String name) throws IOException {
         try {
             if (DIRECT_ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-                return new ChannelFile(name, FileChannel.open(path.resolve(name), CREATE, WRITE, getDirectOption()));
+                return new ChannelFile(
+                        name, FileChannel.open(path.resolve(name), CREATE, WRITE, getDirectOption()), true);
             }
         } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
             LOG.debug("Direct I/O is unavailable in {}", this, e);
@@ -163,7 +166,19 @@ public final class LocalDataDirectory implements DataDirectory {
         return "data directory " + path;
     }
 
-    private record ChannelFile(String name, FileChannel channel) implements DataFile {
+    /** Given a heap buffer, JDK 25 leaks its temporary native buffer in each direct write unless that is aligned. */
+    private static ByteBuffer copyToAlignedBuffer(byte[] source, int offset, int length) {
+        ByteBuffer buffer = ALIGNED_BUFFER.get();
+        if (buffer == null || buffer.capacity() < length) {
+            int capacity = Math.max(Integer.highestOneBit(length - 1) * 2, MIN_ALIGNED_BUFFER_BYTES);
+            buffer =
+                    ByteBuffer.allocateDirect(capacity + DIRECT_ALIGNMENT_BYTES).alignedSlice(DIRECT_ALIGNMENT_BYTES);
+            ALIGNED_BUFFER.set(buffer);
+        }
+        return buffer.clear().put(source, offset, length).flip();
+    }
+
+    private record ChannelFile(String name, FileChannel channel, boolean direct) implements DataFile {
         @Override
         public long getSizeBytes() throws IOException {
             return channel.size();
@@ -181,9 +196,11 @@ public final class LocalDataDirectory implements DataDirectory {
 
         @Override
         public void write(long position, byte[] source, int offset, int length) throws IOException {
-            ByteBuffer buffer = ByteBuffer.wrap(source, offset, length);
+            ByteBuffer buffer = direct
+                    ? copyToAlignedBuffer(source, offset, length)
+                    : ByteBuffer.wrap(source, offset, length).slice();
             while (buffer.hasRemaining()) {
-                channel.write(buffer, position + buffer.position() - offset);
+                channel.write(buffer, position + buffer.position());
             }
         }
 
