@@ -54,3 +54,14 @@ and a Lease patched about every 0.4 s, the namespace's primary was killed with S
 | Consistent reads from the watch cache, which need requested progress | 3 succeeded, none fell back |
 
 The run lasted about 20 s, and the log shows no compaction by the API server.
+
+## Faults and capacity
+
+`scenario random-faults --etcd-api` found no violation with seed 1 (60 s, 102 faults, 159,030 operations) and seed 2
+(3 minutes, 218 faults, 350,544 operations). The load's keys, watches, leases and campaigns use this API; the scenario's
+own shard workers and probes stay on the native client. The proxy does not sit between a client and the etcd listener.
+
+The capacity figures in docs/etcd-api.md come from a shared machine. Saturated, the API cost 62 to 72 microseconds of
+server CPU per operation and four etcd clusters 186 to 262. The layer has not been profiled. An earlier measurement of
+etcd on a quieter machine, with another client, reached 93,000 ops/s, which is more than half of our best run, so the
+factor of 2 needs a repeat on an idle machine.
