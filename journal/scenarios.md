@@ -29,6 +29,7 @@ Only one run was at full size, and it failed. The three seeds per scenario at fu
 | before 570ccda | `rebalance` and `split-heal`, small, 1 | Passed in 131 and 88 s; agreement 1.85 s |
 | 570ccda | `split-heal`, small on 2 cores, 2 | Passed in 111 s; agreement 2.73 s |
 | 5e6de2a | All six, small, 1, as JUnit tests | 243 s in all. Five passed; `split-heal` **failed**. See below. |
+| d519ee8 | `split-heal`, small on 2 cores, 1 and 3 | Passed in 98 s (with a 59.5 s re-creation, see below) and 47 s; agreement 1.33 and 1.94 s. Twelve more runs of seed 1, with debug output and cut short, found the cause. |
 RESULTS
 
 ## What failed
@@ -41,7 +42,8 @@ RESULTS
 - **A write through a stale route (scenario).** After a re-creation, the client's first write went to the predecessor's
   cut-off primary, and correctly ended with an unknown outcome. The scenario now reads first, and requires that this read
   finds the empty successor.
-- **An unexplained delay.** In the first `split-heal`, a re-creation began 61 s after its deletion, and the run later made no
-  progress for 77 s although the logs showed every group repaired. Both the request's timeout and the keep-alive of the
-  scenario's cached thread pool were 60 s. The pool was replaced and long waits now log their cause. It has not recurred,
-  but the cause was not found.
+- **Requests sent to the wrong side (scenario, and a limit of the product).** Twice a re-creation took 59.5 s, and once a wait
+  for repair made no progress. I first blamed the 60 s keep-alive of a cached thread pool, wrongly. A client with one endpoint
+  also sends administrative requests to the members of groups that it has created, and one of those was across the split. The
+  scenario's clients now dial one node only. The product's part remains: a node that cannot reach the catalog keeps such a
+  request until 0.5 s before its timeout, and only then does the client try another node.

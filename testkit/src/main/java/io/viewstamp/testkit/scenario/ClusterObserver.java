@@ -38,7 +38,6 @@ public final class ClusterObserver implements AutoCloseable {
     private final LocalCluster cluster;
     private final Map<String, ViewstampClient> clientsByNode = new ConcurrentHashMap<>();
 
-    /** These open no namespace, because a client also sends administrative requests to the members it has seen. */
     private final Map<String, ViewstampClient> adminClientsByNode = new ConcurrentHashMap<>();
 
     ClusterObserver(LocalCluster cluster) {
@@ -47,7 +46,17 @@ public final class ClusterObserver implements AutoCloseable {
 
     /** Returns an administrative client that sends every request to {@code node}. */
     public Admin getAdmin(String node) {
-        return adminClientsByNode.computeIfAbsent(node, this::openClient).getAdmin();
+        return adminClientsByNode.computeIfAbsent(node, this::openAdminClient).getAdmin();
+    }
+
+    /** A client also asks the members of groups that it has created, so every address must lead to {@code node}. */
+    private ViewstampClient openAdminClient(String node) {
+        String address = cluster.getNode(node).getDirectAddress();
+        return cluster.newClientBuilder()
+                .endpoints(address)
+                .addressTranslator(_ -> address)
+                .timeout(REQUEST_TIMEOUT)
+                .build();
     }
 
     /** Returns a client whose only endpoint is {@code node}. It still follows routes to other nodes. */
