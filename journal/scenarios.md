@@ -30,7 +30,8 @@ Only one run was at full size, and it failed. The three seeds per scenario at fu
 | 570ccda | `split-heal`, small on 2 cores, 2 | Passed in 111 s; agreement 2.73 s |
 | 5e6de2a | All six, small, 1, as JUnit tests | 243 s in all. Five passed; `split-heal` **failed**. See below. |
 | d519ee8 | `split-heal`, small on 2 cores, 1 and 3 | Passed in 98 s (with a 59.5 s re-creation, see below) and 47 s; agreement 1.33 and 1.94 s. Twelve more runs of seed 1, with debug output and cut short, found the cause. |
-RESULTS
+| a5db3a3 | All six, small on 2 cores, 1 | Passed in 29-94 s, 365 s in all. Failover p99 438 ms (kill) and 416 ms (pause), one view change per group, none elsewhere; agreement 1.70 s. |
+| a5db3a3 | `split-heal`, small on 2 cores, 4 | **Failed** in the scenario's set-up: no second node could lose its state within f. One node now takes both disk faults in that case. |
 
 ## What failed
 

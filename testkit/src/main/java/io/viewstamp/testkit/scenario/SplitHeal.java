@@ -89,20 +89,14 @@ final class SplitHeal implements Scenario {
         return copies;
     }
 
-    /** Adds a node of {@code candidates} to {@code nodes} such that all of them together may lose their state. */
+    /** Adds a node of {@code candidates} to {@code nodes}, if there is one that may lose its state together with them. */
     private static void addToleratedNode(
-            ScenarioRun run,
-            SplitPlan plan,
-            List<String> candidates,
-            List<String> nodes,
-            List<NamespaceStatus> current) {
-        nodes.add(run.shuffleCopy(candidates).stream()
+            ScenarioRun run, SplitPlan plan, List<String> candidates, List<String> nodes, List<NamespaceStatus> current) {
+        run.shuffleCopy(candidates).stream()
                 .filter(node -> !nodes.contains(node)
-                        && plan.isTolerated(
-                                Stream.concat(nodes.stream(), Stream.of(node)).toList(), current))
+                        && plan.isTolerated(Stream.concat(nodes.stream(), Stream.of(node)).toList(), current))
                 .findFirst()
-                .orElseThrow(() -> new IllegalStateException(
-                        "no node of " + candidates + " may lose its state together with " + nodes)));
+                .ifPresent(nodes::add);
     }
 
     private static void restartWithLostState(
@@ -114,23 +108,28 @@ final class SplitHeal implements Scenario {
             addToleratedNode(run, plan, candidates, nodes, current);
         }
         LOG.info("restarting {}; {} get old disks, the others empty ones", nodes, oldDisks.keySet());
-        ScenarioRun.runConcurrently(nodes, name -> {
-            LocalNode node = run.cluster.getNode(name);
-            node.kill();
-            node.deleteRuntimeDirectory();
-            Path copy = oldDisks.get(name);
-            if (copy == null) {
-                node.getDisk().wipe();
-            } else {
-                node.getDisk().restoreCopy(copy);
-            }
-            node.start();
-        });
+        ScenarioRun.runConcurrently(nodes, name -> restartWithDisk(run.cluster.getNode(name), oldDisks.get(name)));
+        if (nodes.size() == oldDisks.size()) {
+            // In a small cluster every other node may share a group with this one, which then has both faults.
+            restartWithDisk(run.cluster.getNode(nodes.getFirst()), null);
+        }
         run.report
                 .addField("old_disk_count", oldDisks.size())
-                .addField("empty_disk_count", nodes.size() - oldDisks.size());
+                .addField("empty_disk_count", Math.max(1, nodes.size() - oldDisks.size()));
         // The restarted nodes run for a while with only their own side's descriptors.
         Thread.sleep(run.size.choose(Duration.ofSeconds(5), Duration.ofSeconds(2)));
+    }
+
+    /** {@code oldDisk} is null for an empty disk. */
+    private static void restartWithDisk(LocalNode node, @Nullable Path oldDisk) {
+        node.kill();
+        node.deleteRuntimeDirectory();
+        if (oldDisk == null) {
+            node.getDisk().wipe();
+        } else {
+            node.getDisk().restoreCopy(oldDisk);
+        }
+        node.start();
     }
 
     /** Waits until each namespace under load serves on the side of its majority, and has left the other side. */
