@@ -32,6 +32,7 @@ Only one run was at full size, and it failed. The three seeds per scenario at fu
 | d519ee8 | `split-heal`, small on 2 cores, 1 and 3 | Passed in 98 s (with a 59.5 s re-creation, see below) and 47 s; agreement 1.33 and 1.94 s. Twelve more runs of seed 1, with debug output and cut short, found the cause. |
 | a5db3a3 | All six, small on 2 cores, 1 | Passed in 29-94 s, 365 s in all. Failover p99 438 ms (kill) and 416 ms (pause), one view change per group, none elsewhere; agreement 1.70 s. |
 | a5db3a3 | `split-heal`, small on 2 cores, 4 | **Failed** in the scenario's set-up: no second node could lose its state within f. One node now takes both disk faults in that case. |
+| a2af500 | `split-heal`, small on 2 cores, 4 | Passed in 61 s; agreement 1.60 s |
 
 ## What failed
 

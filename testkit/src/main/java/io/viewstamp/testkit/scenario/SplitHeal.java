@@ -91,10 +91,15 @@ final class SplitHeal implements Scenario {
 
     /** Adds a node of {@code candidates} to {@code nodes}, if there is one that may lose its state together with them. */
     private static void addToleratedNode(
-            ScenarioRun run, SplitPlan plan, List<String> candidates, List<String> nodes, List<NamespaceStatus> current) {
+            ScenarioRun run,
+            SplitPlan plan,
+            List<String> candidates,
+            List<String> nodes,
+            List<NamespaceStatus> current) {
         run.shuffleCopy(candidates).stream()
                 .filter(node -> !nodes.contains(node)
-                        && plan.isTolerated(Stream.concat(nodes.stream(), Stream.of(node)).toList(), current))
+                        && plan.isTolerated(
+                                Stream.concat(nodes.stream(), Stream.of(node)).toList(), current))
                 .findFirst()
                 .ifPresent(nodes::add);
     }
