@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NamespaceChannel {
     /** Bounds how often the pending calls are scanned while many of them time out. */
-    private static final long DEADLINE_GRANULARITY_NANOS = 5 * MILLISECOND_NANOS;
+    private static final long MIN_SCAN_INTERVAL_NANOS = 5 * MILLISECOND_NANOS;
+
+    private static final long MAX_SCAN_INTERVAL_NANOS = 50 * MILLISECOND_NANOS;
+    private static final long SCAN_INTERVAL_PER_CALL_NANOS = MILLISECOND_NANOS / 10;
 
     private final ClientCore core;
     private final String name;
@@ -41,7 +44,7 @@ public final class NamespaceChannel {
     private boolean addedToCore;
     private boolean registering;
 
-    /** No deadline of a pending call is earlier than this, apart from the granularity. */
+    /** No deadline of a pending call is earlier than this, apart from the scan interval. */
     private long nextDeadlineNanos = NEVER;
 
     /** Callable from any thread. */
@@ -355,14 +358,18 @@ public final class NamespaceChannel {
     private void expireCalls(long nowNanos) {
         List<Call> expiredCalls = new ArrayList<>();
         long earliestNanos = NEVER;
-        for (Call call : listCalls()) {
+        List<Call> calls = listCalls();
+        for (Call call : calls) {
             if (call.deadlineNanos <= nowNanos) {
                 expiredCalls.add(call);
             } else {
                 earliestNanos = Math.min(earliestNanos, call.deadlineNanos);
             }
         }
-        nextDeadlineNanos = Math.max(earliestNanos, nowNanos + DEADLINE_GRANULARITY_NANOS);
+        long intervalNanos = Math.min(
+                MIN_SCAN_INTERVAL_NANOS + (calls.size() - expiredCalls.size()) * SCAN_INTERVAL_PER_CALL_NANOS,
+                MAX_SCAN_INTERVAL_NANOS);
+        nextDeadlineNanos = Math.max(earliestNanos, nowNanos + intervalNanos);
         if (!expiredCalls.isEmpty()) {
             failCalls(
                     expiredCalls,
