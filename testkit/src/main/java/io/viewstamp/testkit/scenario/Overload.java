@@ -20,6 +20,8 @@ final class Overload implements Scenario {
     private static final Logger LOG = LoggerFactory.getLogger(Overload.class);
     private static final double OVERLOAD_FACTOR = 3;
     private static final double PEAK_PROBE_FACTOR = 1.5;
+    private static final int MAX_PEAK_PROBE_COUNT = 4;
+    private static final double SATURATED_SUCCESS_FRACTION = 0.85;
     private static final double MIN_GOODPUT_FRACTION = 0.8;
     /** The load beside the hot namespace and after the overload, as a fraction of the peak. */
     private static final double NORMAL_LOAD_FRACTION = 0.25;
@@ -96,11 +98,18 @@ final class Overload implements Scenario {
         run.load.stopLoad();
         run.load.startSaturatingLoad();
         // The JIT compiler shares the node's single core, and takes a part of it for about half a minute.
-        double closedLoopRate = measureRateAndStop(run, run.size.choose(Duration.ofSeconds(30), Duration.ZERO));
+        double peakRate = measureRateAndStop(run, run.size.choose(Duration.ofSeconds(25), Duration.ZERO));
         // An open loop forms larger batches, and can exceed the closed loop's rate.
-        run.load.startLoad(PEAK_PROBE_FACTOR * closedLoopRate / workloadOpsPerSecond);
-        double peakRate = Math.max(
-                closedLoopRate, measureRateAndStop(run, run.size.choose(Duration.ofSeconds(8), Duration.ZERO)));
+        for (int step = run.size.choose(MAX_PEAK_PROBE_COUNT, 1); step > 0; step--) {
+            double offeredRate = PEAK_PROBE_FACTOR * peakRate;
+            run.load.startLoad(offeredRate / workloadOpsPerSecond);
+            double achievedRate = measureRateAndStop(run, run.size.choose(Duration.ofSeconds(3), Duration.ZERO));
+            LOG.info("{} of {} operations/s succeeded", Math.round(achievedRate), Math.round(offeredRate));
+            peakRate = Math.max(peakRate, achievedRate);
+            if (achievedRate < SATURATED_SUCCESS_FRACTION * offeredRate) {
+                break;
+            }
+        }
         run.report.addField("peak_goodput_ops_per_s", Math.round(peakRate));
         if (peakRate == 0) {
             throw new IllegalStateException("no operation succeeded under the saturating load");
