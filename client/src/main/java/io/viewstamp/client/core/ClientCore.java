@@ -5,6 +5,7 @@ import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.Transport;
+import io.viewstamp.protocol.RouteMember;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -181,6 +182,10 @@ public final class ClientCore {
 
     void removeAnyNodeCall(AnyNodeCall call) {
         anyNodeCalls.remove(call);
+    }
+
+    void onAddressChanged(RouteMember member) {
+        List.copyOf(channels).forEach(channel -> channel.onAddressChanged(member));
     }
 
     /** Announces that {@code connection} became ready or failed. */

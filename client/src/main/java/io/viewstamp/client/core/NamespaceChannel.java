@@ -9,6 +9,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.RouteMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -153,6 +154,11 @@ public final class NamespaceChannel {
 
     void onConnectionChanged(NodeConnection connection) {
         locator.onConnectionChanged(connection);
+        sendCalls();
+    }
+
+    void onAddressChanged(RouteMember member) {
+        locator.updateAddress(member);
         sendCalls();
     }
 

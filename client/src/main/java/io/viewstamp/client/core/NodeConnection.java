@@ -243,6 +243,10 @@ final class NodeConnection {
             }
             Response response = Response.parseFrom(frame);
             failureCount = 0;
+            if (response.hasAddressChange()) {
+                core.onAddressChanged(response.getAddressChange());
+                return;
+            }
             RequestTable.Receiver receiver = requests.get(response.getId());
             if (receiver != null) {
                 receiver.onResponse(response, nowNanos);

@@ -209,6 +209,17 @@ final class PrimaryLocator {
         }
     }
 
+    void updateAddress(RouteMember moved) {
+        if (route != null) {
+            installRoute(route.toBuilder()
+                    .clearMembers()
+                    .addAllMembers(route.getMembersList().stream()
+                            .map(member -> member.getNode().equals(moved.getNode()) ? moved : member)
+                            .toList())
+                    .build());
+        }
+    }
+
     /** Forgets the current group, which is sealed, deleted or replaced. */
     void retireGroup() {
         Runnable failDetachedCalls = channel.detachFromGroup();

@@ -185,6 +185,15 @@ final class ClientSession implements ChannelListener {
         }
     }
 
+    /** Control loop. A client that does not read misses the notice, which keeps the backlog bounded. */
+    void postNotice(Response notice) {
+        context.transport().getControlLoop().post(loop, () -> {
+            if (backlogBytes < MAX_BACKLOG_BYTES) {
+                send(notice);
+            }
+        });
+    }
+
     private void send(Response response) {
         if (closed) {
             return;
@@ -225,6 +234,7 @@ final class ClientSession implements ChannelListener {
     @Override
     public void onClosed(CloseCause cause, String detail) {
         closed = true;
+        context.routes().removeClient(this);
         backlog.clear();
         for (LoopSource source : sources) {
             if (source != null) {

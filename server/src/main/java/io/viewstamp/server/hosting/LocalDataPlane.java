@@ -80,7 +80,11 @@ final class LocalDataPlane implements DataPlane {
 
     @Override
     public void setPeerAddress(String node, String address) {
+        String previous = transport.getAddress(node);
         transport.setAddress(node, address);
+        if (!previous.isEmpty() && !address.isEmpty() && !previous.equals(address)) {
+            context.routes().announceAddressChange(node, address);
+        }
     }
 
     @Override

@@ -257,7 +257,9 @@ public final class NodeInstance {
 
         @Override
         public ChannelListener onClientConnected(FramedChannel channel, Principal principal) {
-            return new ClientSession(channel, principal, context, replicaLoops);
+            ClientSession session = new ClientSession(channel, principal, context, replicaLoops);
+            context.routes().addClient(session);
+            return session;
         }
     }
 }

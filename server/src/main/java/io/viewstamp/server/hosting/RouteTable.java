@@ -1,22 +1,44 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.transport.Transport;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The routes that the control plane has published. Thread-safe. */
+/** The routes that the control plane has published, and the clients that use them. Thread-safe. */
 final class RouteTable {
     private final Map<Long, Route> routes = new ConcurrentHashMap<>();
     private final Set<Long> deletedGroupIds = ConcurrentHashMap.newKeySet();
+    private final Set<ClientSession> clients = new LinkedHashSet<>();
     private final Transport transport;
 
     RouteTable(Transport transport) {
         this.transport = transport;
+    }
+
+    synchronized void addClient(ClientSession client) {
+        clients.add(client);
+    }
+
+    synchronized void removeClient(ClientSession client) {
+        clients.remove(client);
+    }
+
+    /**
+     * Control loop. A client talks only to primaries, so without this notice it would know no valid address once all
+     * backups and then the primary have moved.
+     */
+    synchronized void announceAddressChange(String node, String address) {
+        Response notice = Response.newBuilder()
+                .setAddressChange(RouteMember.newBuilder().setNode(node).setAddress(address))
+                .build();
+        clients.forEach(client -> client.postNotice(notice));
     }
 
     void put(Route route) {
