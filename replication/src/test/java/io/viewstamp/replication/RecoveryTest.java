@@ -202,6 +202,9 @@ class RecoveryTest extends ScriptedGroupTest {
     /** C gets no Prepare after the wipe, so only the recovery can give it the entry that it had acknowledged. */
     @Test
     void recoveryIncludesAnEntryThatThePrimaryHadNotSyncedWhenItAnswered() {
+        // This entry fills a reply, so C gets "w" only if it asks for more.
+        String large = "x".repeat(2 << 20);
+        group.commit(large);
         a.diskStalled = true;
         group.dropRule = packet -> packet.to().equals("B") && packet.is(Message.Prepare.class);
         group.submit(a, "w");
@@ -215,7 +218,7 @@ class RecoveryTest extends ScriptedGroupTest {
 
         assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
         assertThat(c.replica.getReport().opNumber()).isEqualTo(acknowledgedOpNumber);
-        group.assertConverges("w");
+        group.assertConverges(large, "w");
     }
 
     @Test

@@ -40,11 +40,15 @@ public final class LocalNode {
     private @Nullable Process process;
 
     private boolean paused;
+    private volatile String directAddress;
+    private volatile String advertisedAddress;
 
     LocalNode(Settings settings, ClusterOptions options, List<String> seeds) {
         this.settings = settings;
         this.options = options;
         this.seeds = seeds;
+        this.directAddress = settings.directAddress();
+        this.advertisedAddress = settings.advertisedAddress();
         this.disk = new NodeDisk(this, settings.dataDirectory());
     }
 
@@ -58,12 +62,12 @@ public final class LocalNode {
 
     /** Returns the advertised HOST:PORT, which is the proxy's in a proxied cluster. */
     public String getAddress() {
-        return settings.advertisedAddress();
+        return advertisedAddress;
     }
 
     /** Returns the HOST:PORT on which the node listens. */
     public String getDirectAddress() {
-        return settings.directAddress();
+        return directAddress;
     }
 
     /** Returns the HOST:PORT of the etcd API. */
@@ -72,6 +76,16 @@ public final class LocalNode {
             throw new IllegalStateException("the cluster was started without setEtcdApi(true)");
         }
         return settings.etcdAddress();
+    }
+
+    /**
+     * Moves a stopped node of an unproxied cluster to another loopback address. No seed list changes. The advertised
+     * host may be a name that only the node processes resolve.
+     */
+    public void setAddresses(String newDirectAddress, String newAdvertisedAddress) {
+        checkStopped();
+        directAddress = newDirectAddress;
+        advertisedAddress = newAdvertisedAddress;
     }
 
     public NodeDisk getDisk() {
@@ -132,7 +146,7 @@ public final class LocalNode {
                 throw new IllegalStateException("node " + getName() + " exited during start-up:\n" + readLogTail());
             }
             return isListening(getDirectAddress())
-                    && isListening(getAddress())
+                    && (!options.proxied || isListening(getAddress()))
                     && (!options.etcdApi || isListening(getEtcdAddress()));
         });
     }
@@ -286,7 +300,7 @@ public final class LocalNode {
 
     private static boolean isListening(String address) {
         int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
-        try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        try (Socket _ = new Socket(InetAddress.ofLiteral(address.substring(0, address.lastIndexOf(':'))), port)) {
             return true;
         } catch (IOException e) {
             return false;
