@@ -1,12 +1,15 @@
 # Which test covers which failure
 
 **Problem.** Most failures below had a test of one layer, whose neighbors were scripted. Tests of whole nodes with the
-production client were added for those that cross layers, and they found two bugs that the layers' tests had passed:
+production client were added for those that cross layers, and they found three bugs that the layers' tests had passed:
 
 - A recovery over a slow link never ended; see [state-transfer-probes.md](state-transfer-probes.md).
 - A client lost the cluster when the backups, and then the primary, moved to new IP addresses: it talks only to the
   primary, so it never learned of the first moves. Periodic refreshes would wake every idle client and still miss quick
   moves, so a node now announces an address change to its connected clients.
+- A client read another cluster's value. It had connected before `init`, so no handshake had given it a cluster id to
+  pin, and it accepted a foreign node at a former address. A node now closes such a connection at its first request
+  after the node got its id.
 
 One scripted test could not fail for its purpose: it let the primary's disk finish before the recovery began. The test
 `recoveryIncludesAnEntryThatThePrimaryHadNotSyncedWhenItAnswered` keeps the disk stalled, and is the only one in its
@@ -33,7 +36,7 @@ seeds). `ResourceFailureTest` and `AddressChangeTest` run node processes.
 | A reconnect of all clients expires sessions | `SessionFailureTest.reconnectOfAllClientsUnderOverloadEndsNoSession`; `ResourceFailureTest.reconnectOfAllClientsUnderLoadEndsNoSession` |
 | A slow recovery transfers checkpoints forever | `DataFailureTest.recoveryOverAThrottledLinkNeedsOneCheckpointTransfer` |
 | An old disk forms a quorum without an acknowledged write | `DataFailureTest.oldDiskWaitsForTheOnlyOtherHolderOfAWrite` |
-| Two clusters merge through a reused address | `AddressChangeTest.nodeOfAnotherClusterAtAFormerAddressIsRefusedAndBothSidesNameTheClusterIds` |
+| Two clusters merge through a reused address | `AddressChangeTest.nodeOfAnotherClusterAtAFormerAddressIsRefusedAndBothSidesNameTheClusterIds`, `clientThatConnectedBeforeTheInitRefusesAnotherClusterAtTheSameAddress` |
 | A full disk blocks groups, or needs a restart | `ResourceFailureTest.faultyDiskOfThePrimaryCausesAFailoverAndTheNodeRejoinsAfterwards` |
 | An exceeded quota blocks more than growth | `DataFailureTest.exceededQuotaBlocksOnlyGrowthOfItsOwnNamespace` |
 | A 50 MB listing or an oversized value breaks the session | `ResourceFailureTest.largeListingIsConsistentAndAnOversizedValueGetsATypedError` |

@@ -38,6 +38,7 @@ final class ClientSession implements ChannelListener {
     private static final long SEND_WINDOW_BYTES = 512 * 1024;
 
     private final FramedChannel channel;
+    private final boolean clusterIdReported;
     private final RequestAccess access;
     private final Loop loop;
     private final HostingContext context;
@@ -52,8 +53,15 @@ final class ClientSession implements ChannelListener {
     private int controlWeight;
     private boolean closed;
 
-    ClientSession(FramedChannel channel, Principal principal, HostingContext context, List<ReplicaLoop> replicaLoops) {
+    /** {@code reportedClusterId} is the one in this node's HelloReply. */
+    ClientSession(
+            FramedChannel channel,
+            Principal principal,
+            long reportedClusterId,
+            HostingContext context,
+            List<ReplicaLoop> replicaLoops) {
         this.channel = channel;
+        this.clusterIdReported = reportedClusterId != 0;
         this.access = new RequestAccess(principal);
         this.loop = channel.getLoop();
         this.context = context;
@@ -68,6 +76,13 @@ final class ClientSession implements ChannelListener {
         long requestId = request.getId();
         if (requestId == 0) {
             throw new IOException("a request has id=0");
+        }
+        if (!clusterIdReported && context.transport().getClusterId() != 0 && !request.hasPing()) {
+            // Otherwise the client would use a cluster whose id it has neither pinned nor compared with its own.
+            String problem = "the handshake preceded this node's cluster id, so the client must reconnect";
+            send(Failures.createFailure(requestId, FailureCode.UNAVAILABLE, problem));
+            channel.closeAndNotify(problem);
+            return;
         }
         int weight = AdmissionControl.getWeight(length);
         switch (request.getBodyCase()) {

@@ -256,8 +256,8 @@ public final class NodeInstance {
         }
 
         @Override
-        public ChannelListener onClientConnected(FramedChannel channel, Principal principal) {
-            ClientSession session = new ClientSession(channel, principal, context, replicaLoops);
+        public ChannelListener onClientConnected(FramedChannel channel, Principal principal, long reportedClusterId) {
+            ClientSession session = new ClientSession(channel, principal, reportedClusterId, context, replicaLoops);
             context.routes().addClient(session);
             return session;
         }

@@ -88,8 +88,15 @@ public final class FramedChannel implements ConnectionHandler {
         if (logThrottle.tryAcquire("abort", loop.getNanoTime())) {
             LOG.warn("Closing the connection with {}: {}", getConnection().getRemoteAddress(), detail);
         }
-        close();
-        loop.runGuarded(() -> getListener().onClosed(CloseCause.UNREACHABLE, detail));
+        closeAndNotify(detail);
+    }
+
+    /** Like {@link #abort}, for an expected cause, which is not logged. */
+    public void closeAndNotify(String detail) {
+        if (!closed) {
+            close();
+            loop.runGuarded(() -> getListener().onClosed(CloseCause.UNREACHABLE, detail));
+        }
     }
 
     /** Nothing may have been sent in this iteration. */

@@ -84,7 +84,7 @@ final class InboundHandshake implements ChannelListener {
             refuse(reply, FailureCode.OVERLOADED, "node " + reply.getNodeName() + " has too many connections");
         } else if (!hello.hasPeer()) {
             channel.send(reply);
-            channel.setListener(transport.getListener().onClientConnected(channel, principal));
+            channel.setListener(transport.getListener().onClientConnected(channel, principal, reply.getClusterId()));
         } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
                 && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");

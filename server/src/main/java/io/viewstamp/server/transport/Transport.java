@@ -173,7 +173,7 @@ public final class Transport {
         return listener;
     }
 
-    long getClusterId() {
+    public long getClusterId() {
         return clusterId;
     }
 

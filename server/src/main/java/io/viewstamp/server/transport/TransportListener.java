@@ -22,5 +22,5 @@ public interface TransportListener {
     void onReplicationConnected(Loop loop, String node);
 
     /** Runs on the channel's loop, and returns the protocol of a client that has completed its handshake. */
-    ChannelListener onClientConnected(FramedChannel channel, Principal principal);
+    ChannelListener onClientConnected(FramedChannel channel, Principal principal, long reportedClusterId);
 }

@@ -129,7 +129,7 @@ class PeerLinkTest {
         }
 
         @Override
-        public ChannelListener onClientConnected(FramedChannel channel, Principal principal) {
+        public ChannelListener onClientConnected(FramedChannel channel, Principal principal, long reportedClusterId) {
             throw new AssertionError("the transport does not listen");
         }
     }

@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.Namespace;
@@ -175,6 +176,28 @@ class AddressChangeTest {
             assertThat(theirs.getStatus(foreign, StatusRequest.getDefaultInstance())
                             .getNodesList())
                     .hasSize(1);
+        }
+    }
+
+    /** The cluster's shared client sends the init, so its only handshake has no cluster id. */
+    @Test
+    void clientThatConnectedBeforeTheInitRefusesAnotherClusterAtTheSameAddress() {
+        try (LocalCluster ours = LocalCluster.start(createOptions(1));
+                LocalCluster theirs = LocalCluster.start(createOptions(1))) {
+            Namespace namespace = ours.getClient().getNamespace("default");
+            namespace.put("key", "ours");
+            LocalNode former = ours.getNode("n1");
+            LocalNode foreign = theirs.getNode("n1");
+
+            former.kill();
+            foreign.kill();
+            foreign.setAddresses(former.getAddress(), former.getAddress());
+            foreign.start();
+            waitUntilNormal(theirs, foreign);
+
+            assertThatThrownBy(
+                            () -> namespace.withTimeout(Duration.ofSeconds(3)).get("key"))
+                    .hasMessageContaining("cluster_id");
         }
     }
 
