@@ -1,6 +1,7 @@
 package io.viewstamp.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Empty;
@@ -45,6 +46,26 @@ class ClientProtocolTest {
 
     private static Request.Builder createPing() {
         return Request.newBuilder().setPing(Empty.getDefaultInstance());
+    }
+
+    @Test
+    void silentConnectionsDoNotKeepAClientOut() throws IOException {
+        int port = getPort();
+        List<WireConnection> silent = new ArrayList<>();
+        try {
+            while (silent.size() < 2200) {
+                silent.add(WireConnection.open(port));
+            }
+            try (WireConnection client = WireConnection.openClient(port)) {
+                assertThat(client.call(createPing()).hasPing()).isTrue();
+            }
+            assertThatThrownBy(() -> silent.getFirst().exchangeHello(Hello.getDefaultInstance()))
+                    .isInstanceOf(IOException.class);
+        } finally {
+            for (WireConnection connection : silent) {
+                connection.close();
+            }
+        }
     }
 
     private static int getPort() {

@@ -101,14 +101,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        closeDetail = cause.toString();
         Throwable origin = cause instanceof DecoderException ? cause.getCause() : cause;
         // The message of this exception contains the received bytes, which may include a token.
-        if (origin instanceof NotSslRecordException) {
-            closeDetail = "the other end does not use TLS";
-        }
-        if (origin instanceof SSLException && inputDuringMove == null) {
-            handler.onTlsFailure(origin instanceof NotSslRecordException ? closeDetail : origin.toString());
+        closeDetail = origin instanceof NotSslRecordException ? "the other end does not use TLS" : String.valueOf(origin);
+        // The JDK reports a caller that gives up during the handshake as a protocol error.
+        if (origin instanceof SSLException && !String.valueOf(origin.getCause()).contains("user_canceled") && inputDuringMove == null) {
+            handler.onTlsFailure(closeDetail);
         }
         var _ = channel.close();
     }
