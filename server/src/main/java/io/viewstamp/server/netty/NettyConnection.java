@@ -103,9 +103,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         Throwable origin = cause instanceof DecoderException ? cause.getCause() : cause;
         // The message of this exception contains the received bytes, which may include a token.
-        closeDetail = origin instanceof NotSslRecordException ? "the other end does not use TLS" : String.valueOf(origin);
+        closeDetail =
+                origin instanceof NotSslRecordException ? "the other end does not use TLS" : String.valueOf(origin);
         // The JDK reports a caller that gives up during the handshake as a protocol error.
-        if (origin instanceof SSLException && !String.valueOf(origin.getCause()).contains("user_canceled") && inputDuringMove == null) {
+        if (origin instanceof SSLException
+                && !String.valueOf(origin.getCause()).contains("user_canceled")
+                && inputDuringMove == null) {
             handler.onTlsFailure(closeDetail);
         }
         var _ = channel.close();
