@@ -28,6 +28,7 @@
     <module>storage</module>
     <module>server</module>
     <module>etcd-api</module>
+    <module>monitoring</module>
     <module>cli</module>
     <module>testkit</module>
     <module>simulator</module>
@@ -93,6 +94,11 @@
       </dependency>
       <dependency>
         <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-monitoring</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
         <artifactId>viewstamp-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -119,6 +125,13 @@
         <groupId>com.google.protobuf</groupId>
         <artifactId>protobuf-bom</artifactId>
         <version>${protobuf.version}</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-bom</artifactId>
+        <version>1.10.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -26,6 +26,10 @@
       <artifactId>viewstamp-etcd-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-monitoring</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -141,6 +141,9 @@ class UsageTest {
         assertUsageError(
                 runServer("", "--listen=127.0.0.1:7401", "--etcd-listen=0.0.0.0:2379"),
                 "--etcd-listen 0.0.0.0:2379 is not a loopback address");
+        assertUsageError(
+                runServer("", "--listen=127.0.0.1:7401", "--http-listen=0.0.0.0:7501"),
+                "--http-listen 0.0.0.0:7501 is not a loopback address");
         assertUsageError(runServer("insecure = true", "--listen=0.0.0.0:7401"), "--advertise is required");
     }
 

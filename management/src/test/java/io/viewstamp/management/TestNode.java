@@ -24,6 +24,7 @@ final class TestNode implements ManagerHost {
     String address;
     Manager manager;
     boolean running;
+    long wallClockOffsetMicros;
     long syncStallNanos;
     long loopStallNanos;
     long sentMessageCount;
@@ -97,7 +98,7 @@ final class TestNode implements ManagerHost {
 
     @Override
     public long getWallClockMicros() {
-        return 1_700_000_000_000_000L + cluster.nowNanos / 1000;
+        return 1_700_000_000_000_000L + wallClockOffsetMicros + cluster.nowNanos / 1000;
     }
 
     @Override

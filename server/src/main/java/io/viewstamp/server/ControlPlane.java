@@ -1,10 +1,12 @@
 package io.viewstamp.server;
 
+import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.DataPlane.HostedReplica;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Membership, placement and administration of one node. Every method runs on the control event loop. */
@@ -42,6 +44,12 @@ public interface ControlPlane {
 
     /** Handles a client's resolve or admin request; {@code responder} is called once and sets the response's id. */
     void onRequest(Request request, Consumer<Response.Builder> responder);
+
+    /** Asks the other members of this node's groups for their state. Completes within about a second. */
+    CompletableFuture<NodeHealth> checkHealth();
+
+    /** Asks all reachable nodes for the state of all groups. Completes within about a second. */
+    CompletableFuture<ClusterStatus> getClusterStatus();
 
     /** Hands this node's primaries to other members, then runs {@code onDone}, within a few seconds at most. */
     void handOver(Runnable onDone);

@@ -14,6 +14,7 @@ import io.viewstamp.storage.StorageRefusedException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +82,7 @@ public final class Node {
     /** Hands this node's primaries to other members, then stops. */
     public CompletableFuture<Void> handOverAndStop() {
         controlLoop.execute(() -> {
-            NodeInstance instance = run == null || run.closing ? null : run.instance.getNow(null);
+            NodeInstance instance = findOpenInstance();
             if (instance == null) {
                 requestStop();
             } else {
@@ -90,6 +91,32 @@ public final class Node {
             }
         });
         return stopped;
+    }
+
+    /** Completes once the control loop has run, also while the storage is closed. */
+    public CompletableFuture<Void> pingControlLoop() {
+        return CompletableFuture.runAsync(() -> {}, controlLoop);
+    }
+
+    /** Fails while the storage is closed, and never completes if it closes during the query. */
+    public <T> CompletableFuture<T> queryControlPlane(Function<ControlPlane, CompletableFuture<T>> query) {
+        CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
+        // Attached first, so that the query runs on the control loop.
+        CompletableFuture<T> result = controlPlane.thenCompose(query);
+        controlLoop.execute(() -> {
+            NodeInstance instance = findOpenInstance();
+            if (instance == null) {
+                controlPlane.completeExceptionally(
+                        new IOException("the storage of node " + identity.name() + " is closed"));
+            } else {
+                instance.callControlPlane(controlPlane::complete);
+            }
+        });
+        return result;
+    }
+
+    private @Nullable NodeInstance findOpenInstance() {
+        return run == null || run.closing ? null : run.instance.getNow(null);
     }
 
     private void open() {
@@ -216,6 +243,11 @@ public final class Node {
             if (target != null) {
                 target.onDurable(writeSequence);
             }
+        }
+
+        @Override
+        public void onSynced(long durationNanos) {
+            observer.onWalSynced(durationNanos);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.viewstamp.server;
 
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 
@@ -9,6 +11,15 @@ public interface NodeObserver {
 
     /** A replica is about to execute a committed command; repeated for the log that a restart replays. */
     default void onCommandExecuted(long groupId, long opNumber, byte[] command) {}
+
+    /** A client's request arrived. All calls with one {@code loopIndex} come from one thread. */
+    default void onRequestReceived(int loopIndex, Request request, int sizeBytes) {}
+
+    /** A response enters a client's connection, on the same thread as that connection's requests. */
+    default void onResponseSent(int loopIndex, Response response) {}
+
+    /** Runs on the WAL's thread. */
+    default void onWalSynced(long durationNanos) {}
 
     default void onProtocolEvent(long groupId, ProtocolEvent event) {}
 

@@ -131,6 +131,11 @@ public final class Server implements AutoCloseable {
         });
     }
 
+    /** Returns the node, for queries. Only this class may stop it. */
+    public Node getNode() {
+        return node;
+    }
+
     /** Hands this node's primaries to other members, then stops. */
     @Override
     public void close() {

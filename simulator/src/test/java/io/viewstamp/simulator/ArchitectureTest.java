@@ -37,6 +37,7 @@ class ArchitectureTest {
         "management, management",
         "storage, storage",
         "server, server protocol security replication statemachine management storage",
+        "monitoring, monitoring server client protocol security replication",
         "server.transport, server protocol security replication",
         "server.hosting, server protocol security replication statemachine storage",
     })

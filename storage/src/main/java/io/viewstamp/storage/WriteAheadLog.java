@@ -152,7 +152,9 @@ final class WriteAheadLog implements Closeable {
             durableWriteSequence = encodedWriteSequence;
             listener.onDurable(durableWriteSequence);
         }
-        syncStartNanos = environment.nanoClock().getAsLong();
+        long nowNanos = environment.nanoClock().getAsLong();
+        listener.onSynced(nowNanos - syncStartNanos);
+        syncStartNanos = nowNanos;
     }
 
     /** Returns the index of the oldest segment that may stay pinned. */

@@ -30,6 +30,7 @@ public final class DevCommand extends BaseCommand {
     private static final int DEFAULT_NODE_COUNT = 3;
     private static final int MAX_NODE_COUNT = 100;
     private static final int ZONE_COUNT = 3;
+    private static final int HTTP_PORT_OFFSET = 100;
     private static final int ETCD_PORT_OFFSET = 200;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
 
@@ -45,6 +46,14 @@ public final class DevCommand extends BaseCommand {
             paramLabel = "PORT",
             description = "The port of the first node; the others follow it. Default: 7401.")
     int basePort = Address.DEFAULT.port();
+
+    @Option(
+            names = "--http-base-port",
+            paramLabel = "PORT",
+            description = "The first node's port for the status page and metrics; the others follow it. Default:"
+                    + " --base-port plus 100.")
+    @Nullable
+    Integer requestedHttpBasePort;
 
     @Option(
             names = "--etcd-base-port",
@@ -63,6 +72,10 @@ public final class DevCommand extends BaseCommand {
     protected int run() {
         int nodeCount = chooseNodeCount();
         List<String> endpoints = Address.formatAll(listAddresses("--base-port", basePort, nodeCount));
+        List<Address> httpAddresses = listAddresses(
+                "--http-base-port",
+                Objects.requireNonNullElse(requestedHttpBasePort, basePort + HTTP_PORT_OFFSET),
+                nodeCount);
         List<Address> etcdAddresses = listAddresses(
                 "--etcd-base-port",
                 Objects.requireNonNullElse(requestedEtcdBasePort, basePort + ETCD_PORT_OFFSET),
@@ -71,10 +84,13 @@ public final class DevCommand extends BaseCommand {
         try (NodeRunner runner = new NodeRunner(Server::abort, null)) {
             for (int index = 0; index < nodeCount; index++) {
                 String name = getNodeName(index);
-                runner.startNode(ServerOptions.createBuilder(name, endpoints.get(index), dataDirectory.resolve(name))
-                        .setSeeds(endpoints)
-                        .setZone(Character.toString('a' + index % ZONE_COUNT))
-                        .setEventLoopCount(1));
+                runner.startMonitoredNode(
+                        ServerOptions.createBuilder(name, endpoints.get(index), dataDirectory.resolve(name))
+                                .setSeeds(endpoints)
+                                .setZone(Character.toString('a' + index % ZONE_COUNT))
+                                .setEventLoopCount(1),
+                        endpoints.get(index),
+                        httpAddresses.get(index));
                 runner.startEtcdApi(
                         name,
                         endpoints.get(index),
@@ -83,7 +99,7 @@ public final class DevCommand extends BaseCommand {
                         1);
             }
             if (runner.runUnlessStopped(() -> prepareCluster(endpoints))) {
-                printInstructions(endpoints, etcdAddresses.getFirst());
+                printInstructions(endpoints, httpAddresses.getFirst(), etcdAddresses.getFirst());
             }
             runner.waitForStop();
         }
@@ -140,10 +156,11 @@ public final class DevCommand extends BaseCommand {
         }
     }
 
-    private void printInstructions(List<String> endpoints, Address etcdAddress) {
+    private void printInstructions(List<String> endpoints, Address httpAddress, Address etcdAddress) {
         Terminal terminal = getTerminal();
         terminal.printLine("Viewstamp is ready on " + String.join(",", endpoints) + ", with its data in "
                 + dataDirectory + ". Ctrl-C stops it.");
+        terminal.printLine("Status page: http://" + httpAddress + "/");
         terminal.printLine("In another terminal:");
         if (basePort != Address.DEFAULT.port()) {
             terminal.printLine("  export VIEWSTAMP_ENDPOINTS=" + String.join(",", endpoints));

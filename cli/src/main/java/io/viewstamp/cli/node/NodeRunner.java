@@ -1,10 +1,13 @@
 package io.viewstamp.cli.node;
 
+import io.viewstamp.cli.command.Address;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.Signal;
 import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.EtcdServer;
+import io.viewstamp.monitoring.MonitoringOptions;
+import io.viewstamp.monitoring.MonitoringServer;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
@@ -23,6 +26,7 @@ final class NodeRunner implements AutoCloseable {
     private final @Nullable NodeSecurity security;
     private final List<Server> servers = new ArrayList<>();
     private final List<EtcdServer> etcdServers = new ArrayList<>();
+    private final List<MonitoringServer> monitoringServers = new ArrayList<>();
     private final CompletableFuture<Signal> stopRequest = new CompletableFuture<>();
 
     /** stopMethod stops one node, with or without a handover of its primaries. security covers all listeners. */
@@ -37,6 +41,21 @@ final class NodeRunner implements AutoCloseable {
                 }
             });
         }
+    }
+
+    /** Starts the HTTP listener first, because a liveness probe must succeed while a large state loads. */
+    void startMonitoredNode(ServerOptions.Builder builder, String nodeAddress, Address httpAddress) {
+        MonitoringServer monitoring;
+        try {
+            monitoring = MonitoringServer.start(new MonitoringOptions(
+                    builder.build().identity().name(), nodeAddress, httpAddress.host(), httpAddress.port(), security));
+        } catch (IOException e) {
+            throw new CommandException(
+                    ExitCode.NEGATIVE, "cannot start the HTTP listener: " + CommandException.describe(e));
+        }
+        monitoringServers.add(monitoring);
+        startNode(builder.setObserver(monitoring.getObserver()));
+        monitoring.setNode(servers.getLast().getNode());
     }
 
     void startNode(ServerOptions.Builder builder) {
@@ -82,8 +101,11 @@ final class NodeRunner implements AutoCloseable {
 
     @Override
     public void close() {
-        // The etcd API stops first, because its last calls need the nodes.
+        // The HTTP listeners and the etcd API stop first, because their last calls need the nodes.
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (MonitoringServer server : monitoringServers) {
+                executor.execute(server::close);
+            }
             for (EtcdServer server : etcdServers) {
                 executor.execute(server::close);
             }

@@ -88,6 +88,13 @@ public final class ServerCommand extends BaseCommand {
     int eventLoopCount = ServerOptions.getDefaultEventLoopCount();
 
     @Option(
+            names = "--http-listen",
+            paramLabel = "HOST:PORT",
+            description = "Serve the status page, /metrics, /live and /ready on this address.")
+    @Nullable
+    Address httpAddress;
+
+    @Option(
             names = "--etcd-listen",
             split = ",",
             paramLabel = "[NAMESPACE=]HOST:PORT",
@@ -130,7 +137,11 @@ public final class ServerCommand extends BaseCommand {
         ServerOptions.Builder builder = createBuilder();
         try (NodeSecurity security = securityOptions.startSecurity(requireOption("--name", name));
                 NodeRunner runner = new NodeRunner(Server::close, security)) {
-            runner.startNode(builder);
+            if (httpAddress == null) {
+                runner.startNode(builder);
+            } else {
+                runner.startMonitoredNode(builder, getLocalAddress().toString(), httpAddress);
+            }
             if (etcdAddresses != null) {
                 runner.startEtcdApi(
                         requireOption("--name", name),
@@ -169,6 +180,9 @@ public final class ServerCommand extends BaseCommand {
         }
         if (checkListenAddress("--listen", listen) && advertisedAddress == null) {
             throw CommandException.ofUsage("--listen " + listen + " is a wildcard address, so --advertise is required");
+        }
+        if (httpAddress != null) {
+            checkListenAddress("--http-listen", httpAddress);
         }
         if (etcdAddresses != null) {
             etcdAddresses.forEach(etcd -> checkListenAddress("--etcd-listen", etcd.address()));

@@ -43,6 +43,7 @@ public final class Membership {
     private long lastArrivalNanos;
     private long nextRefutationNanos;
     private boolean refutationScheduled;
+    private long reportedProcessId;
 
     /** Lifeguard's local health: evidence that this node is the slow one lengthens its timeouts. */
     private int healthPenalty;
@@ -181,8 +182,14 @@ public final class Membership {
 
     /** Refutations are rate-limited because two processes with one name would refute each other without end. */
     private void scheduleRefutation(MemberEntry conflicting) {
-        if (conflicting.getProcessId() != ownEntry.getProcessId()) {
-            LOG.warn("Another process at {} used the node name {}", conflicting.getAddress(), conflicting.getName());
+        // An entry with this node's own address is that of an earlier run, whose wall clock was ahead.
+        if (!conflicting.getAddress().equals(ownEntry.getAddress())
+                && conflicting.getProcessId() != reportedProcessId) {
+            reportedProcessId = conflicting.getProcessId();
+            LOG.warn(
+                    "The node name {} was last announced at {}. Unless this node has moved from there, stop that process",
+                    conflicting.getName(),
+                    conflicting.getAddress());
         }
         ownEntry = ownEntry.toBuilder()
                 .setIncarnation(conflicting.getIncarnation() + 1)

@@ -6,11 +6,13 @@ import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.node.GossipManager;
+import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.NodeHealth;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.control.ControlProto.Call;
 import io.viewstamp.server.control.ControlProto.Reply;
@@ -30,6 +32,7 @@ public final class ClusterController implements ControlPlane {
     private final CatalogHost catalogHost;
     private final CallHandler callHandler;
     private final RequestHandler requestHandler;
+    private final ControlContext context;
     private final Map<String, String> addressesByNode = new HashMap<>();
 
     public ClusterController(NodeIdentity identity, DataPlane dataPlane) {
@@ -43,7 +46,7 @@ public final class ClusterController implements ControlPlane {
                 identity.replacementTimeout());
         this.rpc = new NodeRpc(identity.name(), dataPlane, scheduler, new MessageReceiver());
         this.manager = new GossipManager(settings, new ManagerEnvironment(), new ReplicaAdapter(dataPlane));
-        ControlContext context = new ControlContext(identity, dataPlane, manager, scheduler, rpc);
+        this.context = new ControlContext(identity, dataPlane, manager, scheduler, rpc);
         GroupStarter starter = new GroupStarter(context);
         this.acceptor = new CatalogAcceptor(context);
         this.catalogHost = new CatalogHost(context, starter);
@@ -89,6 +92,16 @@ public final class ClusterController implements ControlPlane {
     @Override
     public void onRequest(Request request, Consumer<Response.Builder> responder) {
         requestHandler.handle(request, responder);
+    }
+
+    @Override
+    public CompletableFuture<NodeHealth> checkHealth() {
+        return new HealthCheck(context).run();
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return new StatusReporter(context).getStatus(null, false);
     }
 
     @Override

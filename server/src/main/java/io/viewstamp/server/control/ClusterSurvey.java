@@ -89,6 +89,7 @@ final class ClusterSurvey {
                 .setCommitNumber(report.commitNumber())
                 .setStateLost(report.stateLost())
                 .addAllDeclaredLost(report.declaredLost())
+                .addAllCaughtUpBackups(report.caughtUpBackups())
                 .setInfo(replica.info())
                 .build();
     }

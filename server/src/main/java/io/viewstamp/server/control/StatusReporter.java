@@ -119,7 +119,7 @@ final class StatusReporter {
         return status;
     }
 
-    private String describeState(Member member) {
+    String describeState(Member member) {
         if (member.intent() == NodeIntent.REMOVED) {
             return "removed";
         }

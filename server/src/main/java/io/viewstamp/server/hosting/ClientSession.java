@@ -84,6 +84,7 @@ final class ClientSession implements ChannelListener {
             channel.closeAndNotify(problem);
             return;
         }
+        context.observer().onRequestReceived(loop.getIndex(), request, length);
         int weight = AdmissionControl.getWeight(length);
         switch (request.getBodyCase()) {
             case PING ->
@@ -214,7 +215,7 @@ final class ClientSession implements ChannelListener {
             return;
         }
         if (isWritable()) {
-            channel.send(response);
+            writeResponse(response);
             return;
         }
         if (backlog.isEmpty()) {
@@ -228,6 +229,11 @@ final class ClientSession implements ChannelListener {
         backlogBytes += queued.getSerializedSize();
     }
 
+    private void writeResponse(Response response) {
+        channel.send(response);
+        context.observer().onResponseSent(loop.getIndex(), response);
+    }
+
     private boolean isWritable() {
         return backlog.isEmpty() && channel.getConnection().isWritable();
     }
@@ -237,7 +243,7 @@ final class ClientSession implements ChannelListener {
         while (!backlog.isEmpty() && channel.getConnection().isWritable()) {
             Response response = backlog.remove();
             backlogBytes -= response.getSerializedSize();
-            channel.send(response);
+            writeResponse(response);
         }
         if (backlog.isEmpty()) {
             channel.getConnection().setReading(true);

@@ -99,7 +99,8 @@ public final class NodeInstance {
         return Objects.requireNonNull(controlPlane);
     }
 
-    private void callControlPlane(Consumer<ControlPlane> action) {
+    /** Runs {@code action} as soon as the control plane has started. */
+    public void callControlPlane(Consumer<ControlPlane> action) {
         if (controlPlane == null) {
             callsBeforeStart.add(action);
         } else {

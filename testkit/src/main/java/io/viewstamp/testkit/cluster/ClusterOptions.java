@@ -21,6 +21,7 @@ public final class ClusterOptions {
 
     boolean proxied;
     boolean etcdApi;
+    boolean httpListener;
     boolean diskFaults;
     boolean initialize = true;
 
@@ -87,6 +88,12 @@ public final class ClusterOptions {
     /** Makes each node serve the etcd API on a port of its own, which no fault of the proxy affects. */
     public ClusterOptions setEtcdApi(boolean enabled) {
         etcdApi = enabled;
+        return this;
+    }
+
+    /** Makes each node serve its status page, metrics and probes on a port of its own. */
+    public ClusterOptions setHttpListener(boolean enabled) {
+        httpListener = enabled;
         return this;
     }
 

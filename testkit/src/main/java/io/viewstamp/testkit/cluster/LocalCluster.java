@@ -317,6 +317,7 @@ public final class LocalCluster implements AutoCloseable {
                 directAddress,
                 advertisedAddress,
                 options.etcdApi ? "127.0.0.1:" + ports.allocatePort() : null,
+                options.httpListener ? "127.0.0.1:" + ports.allocatePort() : null,
                 dataRoot.getPath().resolve(name),
                 runtimeRoot.getPath().resolve(name),
                 createLogDirectory().resolve(name + ".log"));

@@ -26,6 +26,7 @@ public final class LocalNode {
             String directAddress,
             String advertisedAddress,
             @Nullable String etcdAddress,
+            @Nullable String httpAddress,
             Path dataDirectory,
             Path runtimeDirectory,
             Path logFile) {}
@@ -68,6 +69,14 @@ public final class LocalNode {
     /** Returns the HOST:PORT on which the node listens. */
     public String getDirectAddress() {
         return directAddress;
+    }
+
+    /** Returns the HOST:PORT of the HTTP listener. */
+    public String getHttpAddress() {
+        if (settings.httpAddress() == null) {
+            throw new IllegalStateException("the cluster was started without setHttpListener(true)");
+        }
+        return settings.httpAddress();
     }
 
     /** Returns the HOST:PORT of the etcd API. */
@@ -287,6 +296,9 @@ public final class LocalNode {
                 "--data-directory=" + settings.dataDirectory(),
                 "--runtime-directory=" + settings.runtimeDirectory(),
                 "--event-loops=" + options.eventLoopCount));
+        if (options.httpListener) {
+            arguments.add("--http-listen=" + getHttpAddress());
+        }
         if (options.etcdApi) {
             arguments.add("--etcd-listen=" + getEtcdAddress());
         }

@@ -38,13 +38,18 @@ class DevTest {
                         "--base-port=" + basePort,
                         "--data-directory=" + directory,
                         "--etcd-base-port=" + ports.allocatePorts(nodeCount),
+                        "--http-base-port=" + ports.allocatePorts(nodeCount),
                         "--nodes=" + nodeCount);
                 assertThat(CommandRunner.readLine(first)).contains("is ready");
                 cli.run("put a b").getText();
                 Signal.TERM.sendToProcess(first.pid());
                 assertThat(first.waitFor()).isZero();
 
-                Process second = cli.startProcess("dev", "--base-port=" + basePort, "--data-directory=" + directory);
+                Process second = cli.startProcess(
+                        "dev",
+                        "--base-port=" + basePort,
+                        "--http-base-port=" + ports.allocatePorts(nodeCount),
+                        "--data-directory=" + directory);
                 assertThat(CommandRunner.readLine(second)).contains("is ready");
                 assertThat(cli.run("get a").getText()).isEqualTo("b");
                 assertThat(cli.run("status --json").getJson().get("nodes")).hasSize(nodeCount);

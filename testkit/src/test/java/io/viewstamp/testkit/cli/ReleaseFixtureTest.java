@@ -35,6 +35,7 @@ class ReleaseFixtureTest {
                 Process node = cli.startProcess(
                         "dev",
                         "--base-port=" + port,
+                        "--http-base-port=" + ports.allocatePort(),
                         "--etcd-base-port=" + ports.allocatePort(),
                         "--data-directory=" + directory);
                 assertThat(CommandRunner.readLine(node)).contains("is ready");

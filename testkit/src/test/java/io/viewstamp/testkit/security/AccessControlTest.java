@@ -41,11 +41,13 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -65,6 +67,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AccessControlTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String WRITER_TOKEN = "secret-of-the-writer";
+    private static final String MONITOR_TOKEN = "secret-of-the-monitor";
+    private static final List<String> HTTP_PATHS =
+            List.of("/", "/metrics", "/namespace?name=orders", "/live/../metrics");
     private static final String EXPIRED_TOKEN = "secret-that-expired";
     private static final List<String> CLIENT_TABLES = new ArrayList<>();
     private static final List<String> REVOKED_SERIAL_NUMBERS = new ArrayList<>();
@@ -88,6 +93,9 @@ class AccessControlTest {
         caFile = credentials.getFiles(ClusterCredentials.ADMIN).caFile();
         CLIENT_TABLES.add(ClusterCredentials.ADMIN_TABLE);
         addClient("reader", "read = ['orders']");
+        addClient(
+                "monitor",
+                "read = ['*']\ntokens = [{ sha256 = '%s' }]".formatted(AccessPolicy.hashToken(MONITOR_TOKEN)));
         addClient("owner", "admin = ['owned']");
         addClient("n1", "admin = ['*']");
         addClient(
@@ -100,6 +108,7 @@ class AccessControlTest {
         cluster = LocalCluster.start(new ClusterOptions(3)
                 .setCredentials(credentials)
                 .setEtcdApi(true)
+                .setHttpListener(true)
                 .setEventLoopCount(2)
                 .addServerArguments("--log-level=debug"));
         ordersGroupId = cluster.getAdmin().createNamespace("orders", 3).getGroupId();
@@ -176,6 +185,31 @@ class AccessControlTest {
         assertThatThrownBy(read).isInstanceOf(IOException.class).isNotInstanceOf(SocketTimeoutException.class);
     }
 
+    private static void assertHttpRefusal(TlsFiles files, String token, int expectedStatus) {
+        HttpCaller http = new HttpCaller(node.getHttpAddress(), files, token.isEmpty() ? "" : "Bearer " + token);
+        assertThat(HTTP_PATHS).map(http::getPath).containsOnly(new HttpCaller.Answer(expectedStatus, ""));
+    }
+
+    @Test
+    void httpListenerNeedsTheReadRightOnAllNamespaces() {
+        assertHttpRefusal(credentials.getFiles(toClient("reader")), "", 403);
+        assertHttpRefusal(null, WRITER_TOKEN, 403);
+        String address = node.getHttpAddress();
+        String password = Base64.getEncoder().encodeToString(("any:" + MONITOR_TOKEN).getBytes(StandardCharsets.UTF_8));
+        for (HttpCaller http : List.of(
+                new HttpCaller(address, credentials.getFiles(toClient("monitor")), ""),
+                new HttpCaller(address, null, "Bearer " + MONITOR_TOKEN),
+                new HttpCaller(address, null, "Basic " + password))) {
+            assertThat(HTTP_PATHS).map(path -> http.getPath(path).status()).containsExactly(200, 200, 200, 404);
+        }
+        assertThat(new HttpCaller(address, null, "Basic !").getPath("/").status())
+                .isEqualTo(401);
+        HttpCaller anonymous = new HttpCaller(address, null, "");
+        assertThat(anonymous.getPath("/live")).isEqualTo(new HttpCaller.Answer(200, ""));
+        Polling.waitUntil(
+                "readiness", TIMEOUT, () -> anonymous.getPath("/ready").equals(new HttpCaller.Answer(200, "")));
+    }
+
     static Stream<Caller> listInvalidCallers() {
         return Stream.of(
                 new Caller("no token and no certificate", null, ""),
@@ -190,6 +224,7 @@ class AccessControlTest {
     @ParameterizedTest(name = "{index}")
     @MethodSource("listInvalidCallers")
     void invalidCredentialGetsNothing(Caller caller) throws Exception {
+        assertHttpRefusal(caller.files, caller.token, 401);
         try (ViewstampClient client = openClient(caller.files, caller.token);
                 RawConnection raw = connectRaw(caller.files);
                 EtcdCaller etcd = new EtcdCaller(node.getEtcdAddress(), caFile, caller.files, caller.token)) {
@@ -217,6 +252,7 @@ class AccessControlTest {
                 expired,
                 foreign.getFiles(ClusterCredentials.ADMIN),
                 foreign.issueCertificate(new Identity(Identity.Kind.NODE, "n1")))) {
+            assertHttpRefusal(files, "", 0);
             try (RawConnection raw = connectRaw(files);
                     EtcdCaller etcd = new EtcdCaller(node.getEtcdAddress(), caFile, files, "")) {
                 assertClosed(() -> raw.sendHello(Hello.newBuilder()));
@@ -235,6 +271,10 @@ class AccessControlTest {
 
     @Test
     void plaintextGetsNothing() throws Exception {
+        assertThat(new HttpCaller(node.getHttpAddress(), null, "Bearer " + MONITOR_TOKEN)
+                        .getPathWithoutTls("/metrics")
+                        .status())
+                .isZero();
         try (ViewstampClient client = createBuilder().build();
                 RawConnection raw = new RawConnection(
                         new Socket(InetAddress.getLoopbackAddress(), RawConnection.parsePort(node.getAddress())));

@@ -1,0 +1,73 @@
+# Example Prometheus alerts. They assume one cluster, scraped as the job "viewstamp". docs/monitoring.md has the metrics.
+groups:
+  - name: viewstamp
+    rules:
+      - alert: ViewstampGroupNotServing
+        expr: max(viewstamp_groups_not_serving) > 0 or min(viewstamp_groups_without_majority) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A namespace or the catalog is not serving. "viewstamp status" shows the cause and the remedy.
+      - alert: ViewstampStorageFailure
+        expr: increase(viewstamp_storage_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is full or failing. The node reopens once it is writable.
+      - alert: ViewstampNodeDown
+        expr: up{job="viewstamp"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: ViewstampGroupDegraded
+        expr: min(viewstamp_groups_degraded) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Groups have an unreachable member that has not been replaced. Restart that node, or add one.
+      - alert: ViewstampNodeNotReady
+        expr: viewstamp_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a replica that is not caught up. Its status page names it."
+      - alert: ViewstampFrequentViewChanges
+        # One failover raises the counter in one minute only, however many groups it affects.
+        expr: sum_over_time((increase(viewstamp_view_changes_total[1m]) > bool 0)[15m:1m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Primaries keep changing on {{ $labels.instance }}. Check the network, the disks and GC pauses.
+      - alert: ViewstampSlowDisk
+        expr: histogram_quantile(0.99, rate(viewstamp_wal_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 1% of the WAL syncs on {{ $labels.instance }} take over 100 ms.
+      - alert: ViewstampOverloaded
+        expr: rate(viewstamp_request_failures_total{code="overloaded"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because it is overloaded."
+      - alert: ViewstampQuotaAlmostFull
+        expr: viewstamp_max_quota_usage_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A namespace whose primary is on {{ $labels.instance }} has used over 80% of its quota.
+      - alert: ViewstampHeapAlmostFull
+        expr: jvm_memory_used_bytes{job="viewstamp",area="heap"} / jvm_memory_max_bytes > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The heap of {{ $labels.instance }} is over 90% full. Raise -Xmx, or add nodes.
+      - alert: ViewstampInternalError
+        expr: increase(viewstamp_internal_errors_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A bug restarted a replica on {{ $labels.instance }}. Its log has the stack trace.
+      - alert: ViewstampCertificateExpiring
+        expr: viewstamp_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within 14 days.

@@ -1,0 +1,55 @@
+package io.viewstamp.management;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NameConflictTest {
+    private final PrintStream standardError = System.err;
+    private final ByteArrayOutputStream log = new ByteArrayOutputStream();
+
+    @BeforeEach
+    void captureLog() {
+        System.setErr(new PrintStream(log, true, UTF_8));
+    }
+
+    @AfterEach
+    void restoreStandardError() {
+        System.setErr(standardError);
+    }
+
+    @Test
+    void restartWithAnEarlierWallClockIsNoConflict() {
+        TestCluster cluster = TestCluster.create(1, 5, 3);
+        TestNode node = cluster.getNode(3);
+        for (int restartCount = 0; restartCount < 10; restartCount++) {
+            node.kill();
+            cluster.runFor(ofSeconds(restartCount));
+            node.wallClockOffsetMicros -= 3_600_000_000L;
+            node.start();
+            cluster.runFor(ofSeconds(5));
+            assertThat(cluster.haveNodesAgreed()).isTrue();
+        }
+        assertThat(log.toString(UTF_8)).doesNotContain("node name");
+    }
+
+    @Test
+    void laterEntryAtAnotherAddressIsReportedOnce() {
+        TestCluster cluster = TestCluster.create(2, 5, 0);
+        TestNode node = cluster.getNode(3);
+        node.kill();
+        node.address = "other-address";
+        node.wallClockOffsetMicros -= 3_600_000_000L;
+        node.start();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.haveNodesAgreed()).isTrue();
+        assertThat(log.toString(UTF_8)).containsOnlyOnce("node name n3 was last announced at address-3");
+    }
+}

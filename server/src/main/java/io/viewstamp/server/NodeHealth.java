@@ -1,0 +1,26 @@
+package io.viewstamp.server;
+
+import io.viewstamp.server.DataPlane.HostedReplica;
+import java.util.List;
+
+/**
+ * One node's own condition, and what it knows about the cluster.
+ *
+ * @param readinessProblems empty if every replica that this node should host is normal and caught up
+ * @param nodeStates the state of each known node, as in a cluster status
+ * @param notServingGroupCount groups without a serving primary, of those that this node is a member of
+ * @param degradedGroupCount groups of the whole cluster with an unreachable member
+ * @param noMajorityGroupCount groups of the whole cluster without a reachable majority
+ */
+public record NodeHealth(
+        List<String> readinessProblems,
+        List<HostedReplica> replicas,
+        List<String> nodeStates,
+        int notServingGroupCount,
+        int degradedGroupCount,
+        int noMajorityGroupCount) {
+
+    public boolean isReady() {
+        return readinessProblems.isEmpty();
+    }
+}

@@ -1,0 +1,94 @@
+package io.viewstamp.server.control;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Manager;
+import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.NodeHealth;
+import io.viewstamp.server.control.ControlProto.ReplicaState;
+import io.viewstamp.server.control.ControlProto.Survey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives a node's health from a survey of its groups. Only a primary knows whether a backup is caught up: a replica
+ * that has just resumed from its disk is normal however much it has missed.
+ */
+final class HealthCheck {
+    private final ControlContext context;
+    private final Manager manager;
+    private final String nodeName;
+    private final List<GroupDescriptor> ownGroups;
+    private final boolean initialized;
+
+    HealthCheck(ControlContext context) {
+        this.context = context;
+        this.manager = context.manager();
+        this.nodeName = context.identity().name();
+        this.ownGroups = context.getGroupsOf(nodeName);
+        this.initialized = context.findCatalog() != null;
+    }
+
+    CompletableFuture<NodeHealth> run() {
+        List<String> nodes = ownGroups.stream()
+                .flatMap(group -> group.members().stream())
+                .distinct()
+                .filter(node -> node.equals(nodeName) || manager.isReachable(node))
+                .toList();
+        Survey.Builder request = Survey.newBuilder();
+        ownGroups.forEach(group -> request.addGroupIds(group.groupId()));
+        CompletableFuture<List<HostedReplica>> reports = new CompletableFuture<>();
+        context.dataPlane().collectReports(reports::complete);
+        return ClusterSurvey.collect(context, nodes, request).thenCombine(reports, this::describeHealth);
+    }
+
+    private NodeHealth describeHealth(ClusterSurvey survey, List<HostedReplica> replicas) {
+        List<String> problems = new ArrayList<>();
+        if (!initialized) {
+            problems.add("it is not part of an initialized cluster yet");
+        }
+        int notServingCount = 0;
+        for (GroupDescriptor group : ownGroups) {
+            ReplicaState primary = survey.getReplicas(group.groupId()).values().stream()
+                    .filter(ReplicaState::getServing)
+                    .max(Comparator.comparingLong(ReplicaState::getEpoch).thenComparingLong(ReplicaState::getView))
+                    .orElse(null);
+            notServingCount += primary == null ? 1 : 0;
+            String problem = findProblem(survey.getReplicas(group.groupId()).get(nodeName), primary);
+            if (problem != null) {
+                problems.add("its replica of " + Descriptors.getDisplayName(group) + " " + problem);
+            }
+        }
+        int degradedCount = 0;
+        int noMajorityCount = 0;
+        for (GroupDescriptor group : manager.getDescriptors()) {
+            long reachableCount =
+                    group.members().stream().filter(manager::isReachable).count();
+            degradedCount += reachableCount < group.members().size() ? 1 : 0;
+            noMajorityCount += 2 * reachableCount <= group.members().size() ? 1 : 0;
+        }
+        List<String> nodeStates = manager.getMembers().stream()
+                .map(new StatusReporter(context)::describeState)
+                .toList();
+        return new NodeHealth(problems, replicas, nodeStates, notServingCount, degradedCount, noMajorityCount);
+    }
+
+    private @Nullable String findProblem(@Nullable ReplicaState local, @Nullable ReplicaState primary) {
+        if (local == null) {
+            return "is not running";
+        }
+        if (local.getStatus() != ReplicaState.Status.NORMAL) {
+            return "has the status " + local.getStatus().name().toLowerCase(Locale.ROOT);
+        }
+        if (primary == null) {
+            return "has no serving primary";
+        }
+        boolean caughtUp = local.getEpoch() == primary.getEpoch()
+                && local.getView() == primary.getView()
+                && (local.getServing() || primary.getCaughtUpBackupsList().contains(nodeName));
+        return caughtUp ? null : "is behind its primary";
+    }
+}

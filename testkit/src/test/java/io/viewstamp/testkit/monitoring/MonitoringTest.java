@@ -1,0 +1,189 @@
+package io.viewstamp.testkit.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.testkit.cluster.ClusterCredentials;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.security.HttpCaller;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The HTTP listeners of a secured cluster of real processes. */
+@Timeout(120)
+class MonitoringTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @TempDir
+    static Path directory;
+
+    private static ClusterCredentials credentials;
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        credentials = ClusterCredentials.createDirectory(directory.resolve("credentials"));
+        cluster = LocalCluster.start(new ClusterOptions(3)
+                .setCredentials(credentials)
+                .setHttpListener(true)
+                .setEventLoopCount(2));
+        cluster.getAdmin().setBalancerPaused(true);
+        cluster.getNodes().forEach(node -> waitForReadiness(node, 200));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        try (LocalCluster running = cluster) {
+            assertThat(running.getUnexpectedExits()).isEmpty();
+        }
+    }
+
+    private static HttpCaller.Answer getPath(LocalNode node, String path) {
+        return new HttpCaller(node.getHttpAddress(), credentials.getFiles(ClusterCredentials.ADMIN), "").getPath(path);
+    }
+
+    private static void waitForReadiness(LocalNode node, int status) {
+        Polling.waitUntil(
+                node + " to answer " + status,
+                TIMEOUT,
+                () -> getPath(node, "/ready").status() == status);
+    }
+
+    private static Map<String, Double> scrapeSeries(LocalNode node) {
+        return getPath(node, "/metrics")
+                .body()
+                .lines()
+                .filter(line -> !line.startsWith("#"))
+                .collect(Collectors.toMap(
+                        line -> line.substring(0, line.lastIndexOf(' ')),
+                        line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1))));
+    }
+
+    private static void waitForValue(LocalNode node, String series, double expected) {
+        Polling.waitUntil(
+                series + " to be " + expected, TIMEOUT, () -> scrapeSeries(node).get(series) == expected);
+    }
+
+    @Test
+    void everyMetricOfTheExampleAlertsExists() throws IOException {
+        List<String> selectors = Pattern.compile("\\b(viewstamp|jvm|process)_\\w+(\\{code=\"\\w+\"})?")
+                .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        List<String> exported = scrapeSeries(cluster.getNodes().getFirst()).keySet().stream()
+                .flatMap(series -> List.of(series, series.replaceFirst("\\{.*", "")).stream())
+                .toList();
+        assertThat(selectors).hasSizeGreaterThan(10).isSubsetOf(exported);
+    }
+
+    @Test
+    void countsRequestsWithoutAddingSeries() {
+        LocalNode primary = cluster.findPrimary("default");
+        Map<String, Double> before = scrapeSeries(primary);
+        cluster.getAdmin().createNamespace("counted", 3);
+        Namespace namespace = cluster.getClient().getNamespace("default");
+        for (int index = 0; index < 20; index++) {
+            namespace.put("key" + index, "x".repeat(1000));
+        }
+        assertThat(namespace.getShardSetAsync("")).failsWithin(TIMEOUT);
+
+        Map<String, Double> after = scrapeSeries(primary);
+        assertThat(after.keySet()).isEqualTo(before.keySet());
+        Map.of(
+                        "viewstamp_requests_total{kind=\"write\"}", 20,
+                        "viewstamp_request_failures_total{code=\"invalid_argument\"}", 1,
+                        "viewstamp_client_bytes_total{direction=\"received\"}", 20_000,
+                        "viewstamp_client_bytes_total{direction=\"sent\"}", 20,
+                        "viewstamp_wal_sync_seconds_count", 1)
+                .forEach((series, increase) -> assertThat(after.get(series) - before.get(series))
+                        .as(series)
+                        .isGreaterThanOrEqualTo(increase));
+    }
+
+    @Test
+    void namespacePageShowsHostileNamesAsText() throws Exception {
+        CountDownLatch acquired = new CountDownLatch(2);
+        try (Session session = cluster.getClient().getNamespace("default").openSession(Duration.ofSeconds(30))) {
+            session.joinShardSet("'><img src=x>&{}", 2, "<script>alert(1)</script>\u001b", new ShardListener() {
+                @Override
+                public void onAcquired(int shard, long token) {
+                    acquired.countDown();
+                }
+
+                @Override
+                public void onReleased(int shard) {}
+            });
+            acquired.await();
+            LocalNode node = cluster.getNodes().getLast();
+
+            assertThat(getPath(node, "/namespace?name=default").body())
+                    .contains(
+                            "&#39;&#62;&#60;img src=x&#62;&#38;{}: 2 shards",
+                            "&#60;script&#62;alert(1)&#60;/script&#62;\\u001b<td>owned",
+                            "set=%27%3E%3Cimg+src%3Dx%3E%26%7B%7D'")
+                    .doesNotContain("<script", "<img", "\u001b");
+            assertThat(getPath(node, "/namespace?name=default&set=%3Cimg%3E").body())
+                    .contains("&#60;img&#62;")
+                    .doesNotContain("<img");
+            HttpCaller.Answer absent = getPath(node, "/namespace?name=%3Cimg%3E");
+            assertThat(absent.status()).isEqualTo(404);
+            assertThat(absent.body()).contains("&#60;img&#62;").doesNotContain("<img");
+        }
+    }
+
+    @Test
+    void reportsAnOutageAndItsEnd() {
+        LocalNode first = cluster.findPrimary("default");
+        List<LocalNode> others =
+                cluster.getNodes().stream().filter(node -> !node.equals(first)).toList();
+        LocalNode second = others.getFirst();
+        LocalNode survivor = others.getLast();
+
+        first.kill();
+        cluster.getClient().getNamespace("default").put("during", "outage");
+        waitForValue(survivor, "viewstamp_nodes{state=\"dead\"}", 1);
+        waitForReadiness(survivor, 200);
+        assertThat(scrapeSeries(survivor).get("viewstamp_view_changes_total")).isPositive();
+        assertThat(scrapeSeries(survivor).get("viewstamp_groups_degraded")).isPositive();
+        assertThat(getPath(survivor, "/").body()).contains("Node " + first.getName() + " is dead", "degraded");
+
+        second.kill();
+        waitForValue(survivor, "viewstamp_primaries", 0);
+        waitForReadiness(survivor, 503);
+        assertThat(getPath(survivor, "/live").status()).isEqualTo(200);
+        assertThat(scrapeSeries(survivor).get("viewstamp_groups_not_serving")).isPositive();
+        assertThat(scrapeSeries(survivor).get("viewstamp_groups_without_majority"))
+                .isPositive();
+        assertThat(getPath(survivor, "/").body())
+                .contains("not ready: its replica of", "Not serving:", "force-recover");
+
+        first.deleteRuntimeDirectory();
+        first.start();
+        // Recovery needs both other members.
+        assertThat(getPath(first, "/ready").status()).isEqualTo(503);
+        second.start();
+        cluster.getNodes().forEach(node -> waitForReadiness(node, 200));
+        assertThat(scrapeSeries(first).get("viewstamp_recoveries_total")).isPositive();
+        waitForValue(survivor, "viewstamp_groups_not_serving", 0);
+        cluster.waitUntilHealthy();
+    }
+}
