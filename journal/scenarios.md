@@ -47,5 +47,5 @@ Only one run was at full size, and it failed. The three seeds per scenario at fu
 - **Requests sent to the wrong side (scenario, and a limit of the product).** Twice a re-creation took 59.5 s, and once a wait
   for repair made no progress. I first blamed the 60 s keep-alive of a cached thread pool, wrongly. A client with one endpoint
   also sends administrative requests to the members of groups that it has created, and one of those was across the split. The
-  scenario's clients now dial one node only. The product's part remains: a node that cannot reach the catalog keeps such a
-  request until 0.5 s before its timeout, and only then does the client try another node.
+  scenario's clients now dial one node only. The product kept such a request until 0.5 s before its timeout; a node that
+  cannot reach the catalog within 2 s now refuses, so that the client asks another one.

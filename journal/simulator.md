@@ -49,3 +49,8 @@ A fifth of the seeds end by wiping f+1 members of one group, which must then ans
 
 A run of 64,000 seeds at ab96443 on 16 machines had five liveness failures (2200278, 2301843, 2302227, 2303783 and
 2603288), each a re-created namespace that clients could not reach. It predates the fix of the group ids above.
+
+A run of 100,000 seeds at 3c32644 had one failure, seed 12001546, and the check was wrong. A primary started view 3 in
+memory and was killed before the write was durable, so it had sent nothing. It restarted, started view 3 from another
+quorum with a shorter uncommitted suffix, and left the view within the same step. The check saw only the first start and
+demanded that log. It now also records a start that shows only as a new last normal view.

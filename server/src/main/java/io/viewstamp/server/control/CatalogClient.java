@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends requests to the catalog's primary, from any node. */
 final class CatalogClient {
-    private static final long RESOLVE_TIMEOUT_MILLIS = 2_000;
+    private static final long CONTACT_TIMEOUT_MILLIS = 2_000;
 
     private final ControlContext context;
 
@@ -31,7 +31,7 @@ final class CatalogClient {
                 Call.newBuilder().setCatalogRequest(CatalogRequest.newBuilder().setResolve(namespace));
         CompletableFuture<Reply> reply = new GroupClient(context, context.requireCatalog())
                 .callWithRetries(
-                        context.scheduler().computeDeadline(RESOLVE_TIMEOUT_MILLIS),
+                        context.scheduler().computeDeadline(CONTACT_TIMEOUT_MILLIS),
                         node -> context.rpc().call(node, call, NodeRpc.QUERY_TIMEOUT_MILLIS));
         return Futures.explainFailure(
                         reply,
@@ -77,8 +77,16 @@ final class CatalogClient {
             this.deadlineNanos = deadlineNanos;
         }
 
+        /** A node that is cut off from the catalog refuses early, so that the client has time to ask another one. */
         CompletableFuture<Reply> run() {
-            return Futures.recover(context.scheduler().retry(deadlineNanos, this::runAttempt), failure -> {
+            long timeoutMillis =
+                    Math.min(context.scheduler().getRemainingMillis(deadlineNanos), CONTACT_TIMEOUT_MILLIS);
+            CompletableFuture<Reply> reply = findPrimary(context.scheduler().computeDeadline(timeoutMillis))
+                    .thenCompose(_ -> context.scheduler()
+                            .retry(
+                                    deadlineNanos,
+                                    () -> findPrimary(deadlineNanos).thenCompose(this::sendRequest)));
+            return Futures.recover(reply, failure -> {
                 throw failure.explainIfRetryable(
                         outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.UNAVAILABLE,
                         outcomeUnknown
@@ -87,17 +95,16 @@ final class CatalogClient {
             });
         }
 
-        private CompletableFuture<Reply> runAttempt() {
-            // The read comes first so that a catalog without a quorum causes a definite failure.
+        /** A read comes before each attempt, so that a catalog without a quorum causes a definite failure. */
+        private CompletableFuture<String> findPrimary(long readDeadlineNanos) {
             CompletableFuture<String> primary =
-                    new GroupClient(context, context.requireCatalog()).confirmPrimary(deadlineNanos);
+                    new GroupClient(context, context.requireCatalog()).confirmPrimary(readDeadlineNanos);
             return Futures.recover(primary, failure -> {
-                        throw new ControlException(
-                                FailureCode.UNAVAILABLE,
-                                "the catalog is not serving ("
-                                        + failure.getFailure().getMessage() + "); see: viewstamp status");
-                    })
-                    .thenCompose(this::sendRequest);
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE,
+                        "the catalog is not serving (" + failure.getFailure().getMessage()
+                                + "); see: viewstamp status");
+            });
         }
 
         private CompletableFuture<Reply> sendRequest(String node) {

@@ -39,7 +39,7 @@ final class ProtocolInvariants {
         Configuration configuration = report.configuration();
         boolean firstOfEpoch = !epochs.containsKey(configuration.epoch());
         Epoch epoch = epochs.computeIfAbsent(configuration.epoch(), _ -> new Epoch());
-        recordReport(epoch, node, report);
+        recordReport(epoch, node, previous, report);
 
         long initialOpNumber = epoch.initialOpNumbers.getOrDefault(report.lastNormalView(), 0L);
         if (report.lastNormalView() > 0 && report.opNumber() < initialOpNumber) {
@@ -64,16 +64,17 @@ final class ProtocolInvariants {
         return null;
     }
 
-    private static void recordReport(Epoch epoch, String node, ReplicaReport report) {
+    private static void recordReport(Epoch epoch, String node, @Nullable ReplicaReport previous, ReplicaReport report) {
         Configuration configuration = report.configuration();
         if (report.serving()) {
             epoch.highestServingView = Math.max(epoch.highestServingView, report.view());
         }
-        if (report.status() == ReplicaStatus.NORMAL
-                && !report.serving()
-                && report.primary().equals(node)) {
+        // A primary that crashed before its view was durable starts it again, and may leave it within the same step.
+        boolean startedView = (report.status() == ReplicaStatus.NORMAL && !report.serving())
+                || (previous != null && previous.lastNormalView() < report.lastNormalView());
+        if (startedView && configuration.getPrimary(report.lastNormalView()).equals(node)) {
             // The last entry may be the view's own first one.
-            epoch.initialOpNumbers.merge(report.view(), report.opNumber() - 1, Math::min);
+            epoch.initialOpNumbers.merge(report.lastNormalView(), report.opNumber() - 1, Math::min);
         }
         if (report.status() == ReplicaStatus.RECOVERING) {
             epoch.minRecoveredViews.putIfAbsent(node, epoch.highestServingView);

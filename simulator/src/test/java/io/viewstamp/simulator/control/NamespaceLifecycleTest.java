@@ -219,6 +219,17 @@ class NamespaceLifecycleTest {
         assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
     }
 
+    @Test
+    void nodeCutOffFromTheCatalogRefusesLongBeforeTheTimeout() {
+        ScriptedCluster cluster = startWithCatalogOnFirstNodes();
+        cluster.partition("n6");
+        long startMillis = cluster.getNowMillis();
+
+        cluster.runExpectingFailure("n6", Requests.create("other").setTimeoutMillis(30_000), FailureCode.UNAVAILABLE);
+
+        assertThat(cluster.getNowMillis() - startMillis).isLessThan(3_000);
+    }
+
     static ScriptedCluster startWithCatalogOnFirstNodes() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
         cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -16,11 +18,22 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class PortAllocator implements AutoCloseable {
     private static final int FIRST_PORT = 10_000;
     private static final int BLOCK_SIZE = 32;
-    private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+    private static final int BLOCK_COUNT = (readFirstEphemeralPort() - FIRST_PORT) / BLOCK_SIZE;
 
     private final List<ServerSocket> blockLocks = new ArrayList<>();
     private int nextPort;
     private int blockEndPort;
+
+    private static int readFirstEphemeralPort() {
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .getFirst();
+            // Where the range starts even lower, a collision with an outgoing connection remains possible.
+            return Math.max(16_384, Integer.parseInt(range.split("\\s+", -1)[0]));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     public int allocatePort() {
         return allocatePorts(1);
