@@ -279,7 +279,12 @@ public final class LocalNode {
             command.addAll(List.of("taskset", "--cpu-list", options.cpuListByNodeIndex.apply(settings.index())));
         } else {
             // Otherwise every node sizes its collector and compiler thread pools for the whole machine.
-            jvmOptions.add("-XX:ActiveProcessorCount=" + (options.eventLoopCount + 1));
+            int processorCount = options.eventLoopCount + 1;
+            jvmOptions.add("-XX:ActiveProcessorCount=" + processorCount);
+            if (options.nodeCount * processorCount > Runtime.getRuntime().availableProcessors()) {
+                // Every JVM compiles the same code. Without spare cores, C2 starves the event loops for minutes.
+                jvmOptions.add("-XX:TieredStopAtLevel=1");
+            }
         }
         if (options.diskFaults) {
             jvmOptions.add(disk.prepareAgent());
