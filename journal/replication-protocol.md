@@ -60,4 +60,5 @@ has read the answers that wait in its sockets.
 simulator never does. The first 20,000 seeds lost no commit. One, seed 12311, ended without a primary. The replicas were
 right and the test was wrong: it wiped a learner, stopped counting that loss once the node held a tombstone, and wiped a
 second node after the primary had named the wiped learner, so the group refused service after two known losses. The test
-now counts such a loss until the epoch ends.
+now counts such a loss until the epoch ends. That injects 18% fewer losses. The same change stopped requiring the event
+`GROUP_RECOVERY_FETCHED_EPOCH_START`, which occurs in 3 of 4,000 seeds and has a scripted test. A second reader accepted both.

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.server.control.ControlProto.Call;
 import io.viewstamp.server.control.ControlProto.CatalogRequest;
 import io.viewstamp.server.control.ControlProto.Reply;
@@ -46,6 +47,13 @@ final class CatalogClient {
         return name.equals(Descriptors.CATALOG_DISPLAY_NAME)
                 ? completedFuture(context.requireCatalog())
                 : resolve(name);
+    }
+
+    /** Gives up in time for the caller to answer from gossip. */
+    CompletableFuture<NamespaceList> listNamespaces(AdminRequest request, long deadlineNanos) {
+        long timeoutMillis =
+                Math.min(context.scheduler().getRemainingMillis(deadlineNanos) / 2, CONTACT_TIMEOUT_MILLIS);
+        return call(request, context.scheduler().computeDeadline(timeoutMillis)).thenApply(Reply::getNamespaces);
     }
 
     /** Runs a request that activates a group, and makes that group known on this node. */

@@ -105,6 +105,10 @@ final class CatalogPrimary {
     private CompletableFuture<Reply> runRequest(AdminRequest request, long token) {
         long deadlineNanos = scheduler.computeDeadline(request.getTimeoutMillis());
         return switch (request.getBodyCase()) {
+            case LIST_NAMESPACES ->
+                completedFuture(Reply.newBuilder()
+                        .setNamespaces(new StatusReporter(context).listNamespaces())
+                        .build());
             case CREATE_NAMESPACE -> create(request.getCreateNamespace(), token, deadlineNanos);
             case DELETE_NAMESPACE ->
                 runWorkflow(

@@ -91,9 +91,12 @@ final class RequestHandler {
                         .thenApply(status ->
                                 AdminResponse.newBuilder().setStatus(status).build());
             case LIST_NAMESPACES ->
-                completedFuture(AdminResponse.newBuilder()
-                        .setNamespaces(statusReporter.listNamespaces())
-                        .build());
+                // The catalog's primary knows of every finished creation and deletion; gossip may lag.
+                Futures.recover(
+                                catalog.listNamespaces(request, deadlineNanos),
+                                _ -> completedFuture(statusReporter.listNamespaces()))
+                        .thenApply(list ->
+                                AdminResponse.newBuilder().setNamespaces(list).build());
             case CREATE_NAMESPACE -> respondRoute(create(request, deadlineNanos));
             case DELETE_NAMESPACE -> respondDone(delete(request, deadlineNanos));
             case IMPORT_KEYS -> {

@@ -2,6 +2,8 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Response;
@@ -228,6 +230,26 @@ class NamespaceLifecycleTest {
         cluster.runExpectingFailure("n6", Requests.create("other").setTimeoutMillis(30_000), FailureCode.UNAVAILABLE);
 
         assertThat(cluster.getNowMillis() - startMillis).isLessThan(3_000);
+    }
+
+    @Test
+    void everyNodeListsACreationOrDeletionAtOnce() {
+        ScriptedCluster cluster = startWithCatalogOnFirstNodes();
+        for (String node : cluster.getNodeNames()) {
+            cluster.run("n1", Requests.create("orders"));
+            assertThat(listNamespaces(cluster, node)).containsExactly("default", "orders");
+            cluster.run("n1", Requests.delete("orders"));
+            assertThat(listNamespaces(cluster, node)).containsExactly("default");
+        }
+        cluster.partition("n6");
+        assertThat(listNamespaces(cluster, "n6")).contains("default");
+    }
+
+    private static List<String> listNamespaces(ScriptedCluster cluster, String node) {
+        AdminRequest.Builder request = AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance());
+        return cluster.run(node, request).getNamespaces().getNamespacesList().stream()
+                .map(Route::getNamespace)
+                .toList();
     }
 
     static ScriptedCluster startWithCatalogOnFirstNodes() {
