@@ -13,6 +13,9 @@ The cost on the request path has not been measured.
 **No namespace label.** With 300 namespaces it would multiply every series. The metrics count groups, and the status
 page names them.
 
+**The page.** At 60 nodes and 300 namespaces it has 90 kB, and a scrape has 144 series. Outages were first merged by
+cause and remedy, which merged nothing when the remedy names the namespace; they are now merged by cause.
+
 **One request per connection.** This removes pipelining, idle state and per-connection queues. It costs one TLS
 handshake per scrape. Refusing new connections at the bound would let silent ones fail the liveness probe and get the
 node killed, so the oldest silent one is closed instead.

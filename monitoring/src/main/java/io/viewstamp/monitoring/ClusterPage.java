@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 
 /** The status page: problems, then nodes by zone, then groups with the unhealthy ones first. */
 final class ClusterPage {
+    private static final int MAX_EXPANDED_PROBLEM_COUNT = 10;
+
     /** Puts n2 before n10. */
     private static final Comparator<String> NODE_ORDER =
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
@@ -39,7 +41,12 @@ final class ClusterPage {
             html.append(
                     "<div class='problem good'><strong>All groups serve, and all members are normal</strong></div>");
         }
-        problems.forEach(problem -> problem.appendTo(html));
+        problems.stream().limit(MAX_EXPANDED_PROBLEM_COUNT).forEach(problem -> problem.appendTo(html));
+        if (problems.size() > MAX_EXPANDED_PROBLEM_COUNT) {
+            html.append("<details><summary>{} more</summary>", problems.size() - MAX_EXPANDED_PROBLEM_COUNT);
+            problems.stream().skip(MAX_EXPANDED_PROBLEM_COUNT).forEach(problem -> problem.appendTo(html));
+            html.append("</details>");
+        }
         appendNodes(html, status.getNodesList());
         appendGroups(html, groups, status.getCatalog());
         return html.finishPage();
@@ -48,7 +55,9 @@ final class ClusterPage {
     private static void appendNodes(Html html, List<NodeStatus> nodes) {
         html.append("<h2>Nodes</h2><div class='zones'>");
         nodes.stream()
-                .sorted(Comparator.comparing(NodeStatus::getName, NODE_ORDER))
+                .sorted(Comparator.comparing(
+                                (NodeStatus node) -> node.getState().equals("alive"))
+                        .thenComparing(NodeStatus::getName, NODE_ORDER))
                 .collect(Collectors.groupingBy(NodeStatus::getZone, TreeMap::new, Collectors.toList()))
                 .forEach((zone, members) -> appendZone(html, zone, members));
         html.append("</div>");
@@ -80,8 +89,8 @@ final class ClusterPage {
 
     private static void appendGroups(Html html, List<NamespaceStatus> groups, NamespaceStatus catalog) {
         html.append("<h2>Groups</h2><div class='scroll'><table><tr><th>Namespace<th>State"
-                + "<th>Members (<b>primary</b>)<th class='number'>Group<th class='number'>Epoch<th class='number'>View"
-                + "<th class='number'>Size");
+                + "<th>Members (<b>primary</b>)<th class='number'>Epoch<th class='number'>View"
+                + "<th class='number'>Size<th>Group id");
         List<NamespaceStatus> ordered = groups.stream()
                 .sorted(Comparator.comparing(NamespaceStatus::getServing).thenComparing(ClusterPage::isHealthy))
                 .toList();
@@ -98,11 +107,11 @@ final class ClusterPage {
             }
             group.getMembersList().forEach(member -> appendMember(html, member, group.getPrimary()));
             html.append(
-                    "<td class='number'>{}<td class='number'>{}<td class='number'>{}<td class='number'>{}",
-                    group.getGroupId(),
+                    "<td class='number'>{}<td class='number'>{}<td class='number'>{}<td class='note'>{}",
                     group.getEpoch(),
                     group.getView(),
-                    Html.formatBytes(group.getStoredBytes()));
+                    Html.formatBytes(group.getStoredBytes()),
+                    group.getGroupId());
         }
         html.append("</table></div>");
     }

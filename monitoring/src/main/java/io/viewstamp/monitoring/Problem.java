@@ -52,18 +52,24 @@ record Problem(boolean outage, String title, String explanation, String command)
     }
 
     static List<Problem> listOutages(List<NamespaceStatus> groups) {
-        Map<List<String>, List<String>> namesByCause = new LinkedHashMap<>();
-        for (NamespaceStatus group : groups) {
-            if (!group.getServing()) {
-                namesByCause
-                        .computeIfAbsent(List.of(group.getWaitingFor(), group.getRemedy()), _ -> new ArrayList<>())
-                        .add(group.getName());
-            }
-        }
-        List<Problem> problems = new ArrayList<>();
-        namesByCause.forEach((cause, names) -> problems.add(new Problem(
-                true, "Not serving: " + formatNames(names), "Waiting for " + cause.getFirst() + ".", cause.getLast())));
-        return problems;
+        Map<String, List<NamespaceStatus>> groupsByCause = groups.stream()
+                .filter(group -> !group.getServing())
+                .collect(
+                        Collectors.groupingBy(NamespaceStatus::getWaitingFor, LinkedHashMap::new, Collectors.toList()));
+        return groupsByCause.values().stream().map(Problem::describeOutage).toList();
+    }
+
+    private static Problem describeOutage(List<NamespaceStatus> groups) {
+        NamespaceStatus first = groups.getFirst();
+        boolean sameRemedy = groups.stream().allMatch(group -> group.getRemedy().equals(first.getRemedy()));
+        return new Problem(
+                true,
+                "Not serving: "
+                        + formatNames(
+                                groups.stream().map(NamespaceStatus::getName).toList()),
+                "Waiting for " + first.getWaitingFor() + "."
+                        + (sameRemedy ? "" : " Each group needs its own command, such as:"),
+                first.getRemedy());
     }
 
     private static void addNodeProblems(List<Problem> problems, NodeStatus node, List<NamespaceStatus> groups) {

@@ -49,12 +49,12 @@ class ClusterPageTest {
             status.addNamespaces(createGroup("lost" + index, "n2", "unreachable")
                     .setServing(false)
                     .setWaitingFor("n2 to return")
-                    .setRemedy("viewstamp node remove n2 --lost"));
+                    .setRemedy("viewstamp namespace force-recover lost" + index));
         }
 
         assertThat(ClusterPage.renderPage(status.build(), List.of()))
                 .containsOnlyOnce("Waiting for n2 to return")
                 .containsSubsequence(
-                        "and 44 more", "n2 --lost", "Node n2 is dead", "<h2>Nodes", ">lost49<", ">healthy<");
+                        "and 44 more", "force-recover lost0", "Node n2 is dead", "<h2>Nodes", ">lost49<", ">healthy<");
     }
 }

@@ -347,7 +347,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     private void publishStatus() {
         HostedReplica hosted = describe();
         if (hosted != null && !deleted) {
-            statusLog.logChange(hosted.report());
+            statusLog.logChange(hosted.report(), context.routes().find(groupId));
             context.observer().onReplicaChanged(groupId, hosted.report());
             replicaLoop.callControlPlane(controlPlane -> controlPlane.onReplicaChanged(hosted));
         }

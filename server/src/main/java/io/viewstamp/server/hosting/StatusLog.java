@@ -1,7 +1,9 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.ControlPlane;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,13 +22,15 @@ final class StatusLog {
         this.groupId = groupId;
     }
 
-    void logChange(ReplicaReport report) {
+    /** {@code route} is null until gossip has brought the name of the group. */
+    void logChange(ReplicaReport report, @Nullable Route route) {
         String change = describeChange(report);
         if (change != null) {
             logged = report;
             LOG.info(
-                    "Group {} on {} {}: epoch={} view={} primary={} members={} commit_number={}",
+                    "Group {}{} on {} {}: epoch={} view={} primary={} members={} commit_number={}",
                     groupId,
+                    formatName(route),
                     nodeName,
                     change,
                     report.configuration().epoch(),
@@ -35,6 +39,13 @@ final class StatusLog {
                     report.configuration().members(),
                     report.commitNumber());
         }
+    }
+
+    private String formatName(@Nullable Route route) {
+        if (ControlPlane.isCatalogGroup(groupId)) {
+            return " (_catalog)";
+        }
+        return route == null ? "" : " (" + route.getNamespace() + ")";
     }
 
     private @Nullable String describeChange(ReplicaReport report) {
