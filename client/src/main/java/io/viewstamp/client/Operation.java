@@ -12,9 +12,16 @@ public record Operation(TxnOperation operation) {
         return get(KeyRange.key(key));
     }
 
+    /**
+     * Reads every key of {@code range}. If the reads of a transaction exceed 4 MiB, it fails with {@link
+     * InvalidArgumentException} and changes nothing.
+     */
     public static Operation get(KeyRange range) {
         return new Operation(TxnOperation.newBuilder()
-                .setRange(RangeRequest.newBuilder().setKey(range.start()).setRangeEnd(range.end()))
+                .setRange(RangeRequest.newBuilder()
+                        .setKey(range.start())
+                        .setRangeEnd(range.end())
+                        .setRequireComplete(true))
                 .build());
     }
 
