@@ -1,5 +1,6 @@
 package io.viewstamp.etcd;
 
+import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.security.NodeSecurity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public record EtcdOptions(
     public EtcdOptions {
         listeners = List.copyOf(listeners);
         for (Listener listener : listeners) {
-            if (!listener.namespace().isEmpty() && !NamespaceSelector.isValidName(listener.namespace())) {
+            if (!listener.namespace().isEmpty() && !NamespaceNames.isValid(listener.namespace())) {
                 throw new IllegalArgumentException("'" + listener.namespace() + "' is not a namespace name");
             }
         }

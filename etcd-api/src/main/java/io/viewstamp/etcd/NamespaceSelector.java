@@ -2,7 +2,7 @@ package io.viewstamp.etcd;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.util.regex.Pattern;
+import io.viewstamp.protocol.NamespaceNames;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a call's namespace from its listener, its metadata and its host name. All that name one must agree. */
@@ -10,21 +10,12 @@ final class NamespaceSelector {
     static final Metadata.Key<String> NAMESPACE_HEADER =
             Metadata.Key.of("viewstamp-namespace", Metadata.ASCII_STRING_MARSHALLER);
 
-    private static final String DEFAULT_NAMESPACE = "default";
-
-    /** Excludes the catalog, whose name starts with an underscore. */
-    private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,254}");
-
     private final String listenerNamespace;
     private final String hostSuffix;
 
     NamespaceSelector(String listenerNamespace, String domain) {
         this.listenerNamespace = listenerNamespace;
         this.hostSuffix = domain.isEmpty() ? "" : "." + domain;
-    }
-
-    static boolean isValidName(String name) {
-        return NAME_SYNTAX.matcher(name).matches();
     }
 
     String selectNamespace(@Nullable String authority, Metadata headers) {
@@ -39,7 +30,7 @@ final class NamespaceSelector {
         if (hostNamespace != null) {
             selected = mergeSelection(selected, hostNamespace, "the host name");
         }
-        return selected.isEmpty() ? DEFAULT_NAMESPACE : selected;
+        return selected.isEmpty() ? NamespaceNames.DEFAULT : selected;
     }
 
     /** Returns NAME if {@code authority} is NAME.domain with an optional port. */
@@ -56,7 +47,7 @@ final class NamespaceSelector {
     }
 
     private static String mergeSelection(String selected, String name, String source) {
-        if (!isValidName(name)) {
+        if (!NamespaceNames.isValid(name)) {
             throw Status.INVALID_ARGUMENT
                     .withDescription(source + " selects '" + name + "', which is not a namespace name")
                     .asRuntimeException();

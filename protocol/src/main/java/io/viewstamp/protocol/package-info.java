@@ -1,6 +1,6 @@
 /**
- * The client wire schema, generated from the protobuf files, and its fixed {@link io.viewstamp.protocol.Limits}.
- * All types are immutable.
+ * The client wire schema, generated from the protobuf files, its fixed {@link io.viewstamp.protocol.Limits}, and
+ * the syntax of addresses and namespace names. All types are immutable.
  */
 @NullMarked
 package io.viewstamp.protocol;

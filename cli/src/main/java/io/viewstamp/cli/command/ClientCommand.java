@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.protocol.StatusRequest;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
 
 /** A command that talks to a cluster. */
 public abstract class ClientCommand extends BaseCommand {
-    public static final String DEFAULT_NAMESPACE = "default";
+    public static final String DEFAULT_NAMESPACE = NamespaceNames.DEFAULT;
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
 

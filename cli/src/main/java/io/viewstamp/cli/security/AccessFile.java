@@ -3,6 +3,7 @@ package io.viewstamp.cli.security;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.security.AccessPolicy;
 import io.viewstamp.security.Identity;
 import io.viewstamp.security.Principal;
@@ -71,7 +72,7 @@ public final class AccessFile {
                 String namespace = element.asText();
                 require(
                         element.isTextual()
-                                && (namespace.equals(Principal.ALL_NAMESPACES) || Identity.isValidName(namespace)),
+                                && (namespace.equals(Principal.ALL_NAMESPACES) || NamespaceNames.isValid(namespace)),
                         key + " has " + element + ", which is neither the name of a namespace nor \"*\"");
                 rights.put(namespace, right);
             }

@@ -1,5 +1,6 @@
 package io.viewstamp.client.core;
 
+import io.viewstamp.protocol.HostAndPort;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;

@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.HostAndPort;
+import io.viewstamp.protocol.NamespaceNames;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Validates the arguments of administrative requests. */
 final class Arguments {
-    private static final int MAX_NAME_LENGTH = 128;
-    private static final Pattern NAMESPACE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+    private static final int MAX_QUOTED_LENGTH = NamespaceNames.MAX_LENGTH;
 
     /**
      * Half of the greatest revision at which a group can be activated. Every successor of a restored group starts
@@ -25,14 +25,13 @@ final class Arguments {
 
     /** Quotes, escapes and shortens text from a user, for a message or a log. */
     static String quote(String text) {
-        String shortened = text.length() > MAX_NAME_LENGTH ? text.substring(0, MAX_NAME_LENGTH) + "..." : text;
+        String shortened = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
         return "\"" + TextFormat.escapeBytes(ByteString.copyFromUtf8(shortened)) + "\"";
     }
 
     static void checkNamespace(String namespace) {
-        if (namespace.length() > MAX_NAME_LENGTH
-                || !NAMESPACE_NAME.matcher(namespace).matches()) {
-            throw reject("namespace=" + quote(namespace) + " must have 1 to " + MAX_NAME_LENGTH
+        if (!NamespaceNames.isValid(namespace)) {
+            throw reject("namespace=" + quote(namespace) + " must have 1 to " + NamespaceNames.MAX_LENGTH
                     + " ASCII letters, digits, '.', '_' or '-', and begin with a letter or digit");
         }
     }
@@ -69,12 +68,8 @@ final class Arguments {
     }
 
     static void checkAddress(String address) {
-        int separator = address.lastIndexOf(':');
-        String port = address.substring(separator + 1);
-        if (separator <= 0
-                || !address.chars().allMatch(character -> character > ' ' && character < 0x7f)
-                || !port.matches("[1-9][0-9]{0,4}")
-                || Integer.parseInt(port) > 65_535) {
+        if (!address.chars().allMatch(character -> character > ' ' && character < 0x7f)
+                || !HostAndPort.isValid(address)) {
             throw reject("endpoint=" + quote(address) + " must be HOST:PORT");
         }
     }

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.InitRequest;
+import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.server.control.ControlProto.CatalogDecision;
 import io.viewstamp.server.control.ControlProto.ProbeReply;
 import java.util.ArrayList;
@@ -21,8 +22,6 @@ import java.util.stream.IntStream;
  * concurrent calls meet at some acceptor, and a wiped node learns that its cluster exists.
  */
 final class ClusterInitializer {
-    static final String DEFAULT_NAMESPACE = "default";
-
     private static final int MAX_ENDPOINTS = 4_096;
     private static final int CATALOG_REPLICA_COUNT = 3;
 
@@ -45,7 +44,7 @@ final class ClusterInitializer {
     static AdminRequest createDefaultNamespaceRequest(long clusterId) {
         return AdminRequest.newBuilder()
                 .setCreateNamespace(CreateNamespaceRequest.newBuilder()
-                        .setNamespace(DEFAULT_NAMESPACE)
+                        .setNamespace(NamespaceNames.DEFAULT)
                         .setRequestToken(clusterId))
                 .build();
     }
@@ -69,7 +68,8 @@ final class ClusterInitializer {
                     return Futures.explainFailure(
                             catalog.callForGroup(createDefaultNamespaceRequest(request.getClusterId()), deadlineNanos),
                             FailureCode.OUTCOME_UNKNOWN,
-                            "the cluster is initialized, and is still creating the namespace " + DEFAULT_NAMESPACE);
+                            "the cluster is initialized, and is still creating the namespace "
+                                    + NamespaceNames.DEFAULT);
                 });
     }
 
