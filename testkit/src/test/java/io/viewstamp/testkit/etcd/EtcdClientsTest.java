@@ -194,9 +194,10 @@ class EtcdClientsTest {
         for (long seed = 1; seed <= Long.getLong("etcd.seeds", 2); seed++) {
             String namespace = "seed-" + seed;
             cluster.createNamespace(namespace, 3);
-            try (EtcdProcesses server =
+            try (Driver.Cluster server =
                             EtcdProcesses.start(new Driver.Layout(1, List.of(), List.of(), logDirectory), 1);
-                    BlockingEtcdClient etcd = new BlockingEtcdClient(server.getFirstAddress(), "");
+                    BlockingEtcdClient etcd = new BlockingEtcdClient(
+                            EtcdProcesses.getAddress(server.getEndpoints().getFirst()), "");
                     BlockingEtcdClient viewstamp =
                             new BlockingEtcdClient(cluster.getEtcdEndpoints().getFirst(), namespace)) {
                 DifferentialRun run = new DifferentialRun(etcd, viewstamp, seed);
