@@ -135,11 +135,6 @@ public record LoadSettings(
         return new LoadPlan(workload, seed, namespacePrefix);
     }
 
-    /** Returns the index of the generator process that runs the client named "w" followed by {@code worker}. */
-    public int getProcessOfWorker(int worker) {
-        return getLoopOfWorker(worker) % processCount;
-    }
-
     int getLoopOfWorker(int worker) {
         return worker % countLoops();
     }

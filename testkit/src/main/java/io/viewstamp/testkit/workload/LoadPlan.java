@@ -27,10 +27,6 @@ public final class LoadPlan {
         workload.extraNamespaces().forEach(this::addExtraNamespace);
     }
 
-    public Workload getWorkload() {
-        return workload;
-    }
-
     public ValueCodec getValues() {
         return values;
     }
