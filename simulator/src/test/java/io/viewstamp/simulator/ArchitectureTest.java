@@ -32,6 +32,7 @@ class ArchitectureTest {
         "protocol, protocol",
         "security, security",
         "client, client protocol security",
+        "etcd, etcd client protocol security",
         "replication, replication",
         "statemachine, statemachine protocol",
         "management, management",
