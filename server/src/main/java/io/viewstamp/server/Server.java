@@ -111,7 +111,7 @@ public final class Server implements AutoCloseable {
             Path directory = getDefaultRuntimeDirectory(options.dataDirectory());
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            // Anyone can create this name first, and a forged watermark would vouch for an old disk.
+            // Anyone can create this name first, and a forged watermark would hide the rollback of a disk.
             if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
                 throw new IOException(directory + " belongs to another user");
             }

@@ -33,11 +33,11 @@ class KeyTreeTest {
                 assertThat(tree.put(keyBytes, record)).isSameAs(expected.put(key, record));
             } else if (!expected.isEmpty()) {
                 // Deleting from one end empties whole subtrees; deleting at random merges them.
-                String victim = phase == 1 && step < 80_000
+                String removedKey = phase == 1 && step < 80_000
                         ? expected.firstKey()
                         : Objects.requireNonNullElse(expected.ceilingKey(key), expected.lastKey());
-                expected.remove(victim);
-                tree.remove(toBytes(victim).toByteArray());
+                expected.remove(removedKey);
+                tree.remove(toBytes(removedKey).toByteArray());
             }
             if (step % 2000 == 0) {
                 snapshots.put(tree.takeSnapshot(), new TreeMap<>(expected));

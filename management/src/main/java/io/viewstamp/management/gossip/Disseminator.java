@@ -26,7 +26,7 @@ public final class Disseminator {
     private static final long FLOOD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final int MAX_ENTRIES_PER_MESSAGE = 500;
 
-    /** A larger batch is mostly old news that this node has just caught up on, so it is left to anti-entropy. */
+    /** A larger batch consists mostly of entries that the peers already have, so it is left to anti-entropy. */
     private static final int MAX_QUEUED_ENTRIES = 1000;
 
     private record QueuedEntry(Entry entry, @Nullable String source) {}

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Admits the moves that change this node's load. The node knows its own load and all moves that involve it, which no
- * planner does, so this is where moves are rate-limited and herding is prevented.
+ * planner does, so this class limits the rate of moves and the concurrent moves to one node.
  */
 public final class PermitIssuer {
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class ClientSession implements ChannelListener {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
 
-    /** A longer frame is taken for garbage rather than for a request. */
+    /** A longer frame is treated as a protocol error, not as a request. */
     private static final long MAX_SKIPPED_FRAME_BYTES = 256L * 1024 * 1024;
 
     private static final int REQUEST_ID_TAG = Request.ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;

@@ -69,13 +69,13 @@ final class RandomFaults {
                 .filter(members -> members.size() < 5)
                 .toList();
         List<String> members = target.getMembers(TestCluster.WIDE);
-        List<String> victims = members.stream()
+        List<String> wipedMembers = members.stream()
                 .flatMap(first ->
                         members.stream().filter(second -> !second.equals(first)).map(second -> List.of(first, second)))
                 .filter(pair -> smallGroups.stream().noneMatch(group -> group.containsAll(pair)))
                 .findFirst()
                 .orElse(members.subList(0, 1));
-        wipeNodes(victims.stream().map(cluster::getNode).toList());
+        wipeNodes(wipedMembers.stream().map(cluster::getNode).toList());
     }
 
     void rebootNodes(List<LocalNode> nodes) {

@@ -52,31 +52,31 @@ final class RefusalScenarios {
         LocalCluster cluster = target.getCluster();
         List<String> members = target.getMembers(TestCluster.FIXED);
         LocalNode primary = cluster.getNode(members.get(0));
-        LocalNode victim = cluster.getNode(members.get(1));
-        String laggard = members.get(2);
+        LocalNode damagedBackup = cluster.getNode(members.get(1));
+        String laggingBackup = members.get(2);
         boolean reboot = random.nextBoolean();
-        record.addFault("isolate " + laggard + ", write, pause " + primary + ", give " + victim
+        record.addFault("isolate " + laggingBackup + ", write, pause " + primary + ", give " + damagedBackup
                 + (oldDisk ? " an old" : " an empty") + " disk, reboot=" + reboot);
-        victim.pause();
-        Path copy = victim.getDisk().saveCopy();
-        victim.resume();
+        damagedBackup.pause();
+        Path copy = damagedBackup.getDisk().saveCopy();
+        damagedBackup.resume();
         RecordingNamespace probe = connectProbe(TestCluster.FIXED);
         // A reset, unlike a drop, does not deliver the missed messages when the link heals.
-        target.getProxy().setFaultBothWays(List.of(laggard), members.subList(0, 2), LinkFault.RESET);
+        target.getProxy().setFaultBothWays(List.of(laggingBackup), members.subList(0, 2), LinkFault.RESET);
         probe.insertKey(Workers.LIVENESS_TIMEOUT).join();
         boolean sameMembers = Set.copyOf(target.getMembers(TestCluster.FIXED)).equals(Set.copyOf(members));
         primary.pause();
-        victim.kill();
+        damagedBackup.kill();
         if (oldDisk) {
-            victim.getDisk().restoreCopy(copy);
+            damagedBackup.getDisk().restoreCopy(copy);
         } else {
-            victim.getDisk().wipe();
+            damagedBackup.getDisk().wipe();
         }
         if (reboot) {
-            victim.deleteRuntimeDirectory();
+            damagedBackup.deleteRuntimeDirectory();
         }
         target.getProxy().heal();
-        victim.start();
+        damagedBackup.start();
         if (sameMembers) {
             sendProbes(Promise.RECOVERING_REPLICA_REFUSES, probe, 5);
             new CommandProbe(record, cluster).probeUnavailableNamespace(TestCluster.FIXED);
@@ -86,12 +86,12 @@ final class RefusalScenarios {
     /** Moves a namespace to a configuration whose majority is two new members that cannot reach the old ones. */
     void isolateNewMembers() {
         List<String> members = target.getMembers(TestCluster.FIXED);
-        List<String> newcomers = new ArrayList<>(target.getOtherNodeNames(members));
-        Collections.shuffle(newcomers, random);
-        List<String> destination = List.of(members.getFirst(), newcomers.get(0), newcomers.get(1));
+        List<String> nonMembers = new ArrayList<>(target.getOtherNodeNames(members));
+        Collections.shuffle(nonMembers, random);
+        List<String> destination = List.of(members.getFirst(), nonMembers.get(0), nonMembers.get(1));
         RecordingNamespace probe = connectProbe(TestCluster.FIXED);
         record.addFault("move " + TestCluster.FIXED + " from " + members + " to unreachable " + destination);
-        target.getProxy().partition(List.of(PROBE_CLIENT, newcomers.get(0), newcomers.get(1)), members);
+        target.getProxy().partition(List.of(PROBE_CLIENT, nonMembers.get(0), nonMembers.get(1)), members);
         CompletableFuture<Void> move = CompletableFuture.runAsync(
                 () -> target.getCluster().getAdmin().moveNamespace(TestCluster.FIXED, destination),
                 Thread::startVirtualThread);

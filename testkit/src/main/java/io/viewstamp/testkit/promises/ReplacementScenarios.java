@@ -85,12 +85,12 @@ final class ReplacementScenarios {
                 .sorted(Comparator.comparing(catalog::contains))
                 .limit(3)
                 .toList();
-        List<String> victims = members.subList(0, 2);
+        List<String> oldMajority = members.subList(0, 2);
         admin.moveNamespace(NAMESPACE, members);
         cluster.waitUntilHealthy();
-        target.getProxy().setFaultBothWays(victims, members.subList(2, 3), LinkFault.RESET);
+        target.getProxy().setFaultBothWays(oldMajority, members.subList(2, 3), LinkFault.RESET);
         replaceNamespace(Promise.TOKENS_AFTER_FORCED_RECOVERY, () -> {
-            victims.forEach(name -> cluster.getNode(name).kill());
+            oldMajority.forEach(name -> cluster.getNode(name).kill());
             Workers.retryCall(() -> admin.forceRecovery(NAMESPACE));
         });
         String value = record.createId();
@@ -102,7 +102,7 @@ final class ReplacementScenarios {
                         Workers.retryCall(() -> client.getNamespace(NAMESPACE).get("recovered"));
                 record.addObservation(
                         Promise.ONE_GROUP,
-                        "a read through " + node + " after the old majority " + victims + " returned",
+                        "a read through " + node + " after the old majority " + oldMajority + " returned",
                         Optional.of(value),
                         entry.map(Entry::valueString));
             }
