@@ -43,7 +43,11 @@ public record ServerOptions(
 
     /** Leaves a quarter of the cores to the WAL, checkpoints and the garbage collector. */
     public static int getDefaultEventLoopCount() {
-        return Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8);
+        return getDefaultEventLoopCount(Runtime.getRuntime().availableProcessors());
+    }
+
+    public static int getDefaultEventLoopCount(int coreCount) {
+        return Math.clamp(coreCount * 3L / 4, 1, 8);
     }
 
     /** Collects the optional settings. */

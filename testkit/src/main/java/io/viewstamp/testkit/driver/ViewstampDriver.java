@@ -5,6 +5,7 @@ import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.security.ClientTls;
+import io.viewstamp.server.ServerOptions;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
@@ -20,7 +21,7 @@ public final class ViewstampDriver implements Driver {
     public static final String NAME = "viewstamp";
 
     private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
-    private static final int HEAP_MEGABYTES_PER_LOOP = 1024;
+    private static final int HEAP_MEGABYTES_PER_CORE = 1024;
 
     private @Nullable ClusterCredentials credentials;
     private @Nullable ClientTls tls;
@@ -46,10 +47,10 @@ public final class ViewstampDriver implements Driver {
 
     public static ClusterOptions createOptions(Layout layout) {
         List<List<Integer>> cores = layout.coresByNode();
-        int loopCount = cores.isEmpty() ? 1 : cores.getFirst().size();
+        int coreCount = cores.isEmpty() ? 1 : cores.getFirst().size();
         ClusterOptions options = new ClusterOptions(layout.nodeCount())
-                .setEventLoopCount(loopCount)
-                .setHeapMegabytes(HEAP_MEGABYTES_PER_LOOP * loopCount)
+                .setEventLoopCount(ServerOptions.getDefaultEventLoopCount(coreCount))
+                .setHeapMegabytes(HEAP_MEGABYTES_PER_CORE * coreCount)
                 .setLogDirectory(layout.logDirectory())
                 .addJvmOptions(layout.jvmOptions().toArray(String[]::new));
         if (!cores.isEmpty()) {
