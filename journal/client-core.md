@@ -16,9 +16,10 @@ not wait for the client. The simulator has to run the same code.
 - **Writes use go-back-N.** After a rejection the pipeline waits for all answers and then resends in order. If it resent
   at once, each new write would follow a rejected one and be sent twice, for as long as the load lasts.
 - **A silent primary keeps its requests.** After 100 ms the client asks the next member, and 300 ms later all others, with
-  one open probe each and about 60 ms between rounds. If the primary was only slow, the threshold for the next 10 s is 1.5
-  times the observed delay, from 250 ms to 2 s, and the rounds slow down with it. With a fixed 250 ms and probes to all
-  members, an overloaded cluster got worse (`baseline.md`). The cost: a pause within 10 s of a long delay is noticed later.
+  one open probe each and about 60 ms between rounds. After a slow answer the threshold is 1.5 times the peak delay, from
+  250 ms to 2 s, until no answer has taken a quarter of it for 10 s; the rounds slow down with it. With a fixed 250 ms and probes
+  to all members, an overloaded cluster got worse (`baseline.md`, `forlane.md`). The cost: a pause soon after a long delay is
+  noticed later.
 - **Routes are ordered by (epoch, view), with one exception.** A member can report a view that never forms, and would
   then hide the serving primary forever. After 1 s of searching, a member that names itself primary is accepted.
 - **A slow watcher is handled like a failover:** cancel at 4 MiB, reopen by revision. Not reading the socket would also

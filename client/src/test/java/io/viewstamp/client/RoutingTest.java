@@ -93,6 +93,29 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void silenceTimeoutStaysRaisedWhileAnswersAreSlow() {
+        readFrom(a);
+        readWithDelay(80);
+        for (int readCount = 0; readCount < 150; readCount++) {
+            readWithDelay(200);
+        }
+        assertThat(b.probeCount + c.probeCount).isZero();
+
+        for (int readCount = 0; readCount < 11; readCount++) {
+            readWithDelay(1);
+            loop.advanceMillis(1000);
+        }
+        readWithDelay(200);
+        assertThat(b.probeCount).isPositive();
+    }
+
+    private void readWithDelay(int delayMillis) {
+        startRead();
+        loop.advanceMillis(delayMillis);
+        answerRead(a);
+    }
+
+    @Test
     void failureOfANodeIsRememberedForOtherNamespaces() {
         Route otherRoute = createRoute(5, 0).toBuilder().setNamespace("other").build();
         cluster.route = otherRoute;

@@ -121,12 +121,17 @@ public final class ClientCore {
     }
 
     /**
-     * Notes that a primary answered after {@code silenceNanos}, and so was merely slow. The timeout follows that delay,
-     * because probes for every slow call would multiply the load of an overloaded cluster.
+     * Notes that a primary answered after {@code silenceNanos}. The timeout stays raised while some answers take more
+     * than a quarter of it, because probes for every slow call would multiply the load of an overloaded cluster.
      */
-    void raiseSilenceTimeout(long silenceNanos, long nowNanos) {
+    void recordSilence(long silenceNanos, long nowNanos) {
+        long timeoutNanos = getSilenceTimeoutNanos(nowNanos);
+        if (silenceNanos <= timeoutNanos / 4) {
+            return;
+        }
+        long minTimeoutNanos = Math.max(RAISED_SILENCE_TIMEOUT_NANOS, timeoutNanos);
         raisedSilenceTimeoutNanos =
-                Math.min(Math.max(RAISED_SILENCE_TIMEOUT_NANOS, silenceNanos * 3 / 2), MAX_SILENCE_TIMEOUT_NANOS);
+                Math.min(Math.max(minTimeoutNanos, silenceNanos * 3 / 2), MAX_SILENCE_TIMEOUT_NANOS);
         silenceRaisedUntilNanos = nowNanos + RAISED_SILENCE_PERIOD_NANOS;
     }
 

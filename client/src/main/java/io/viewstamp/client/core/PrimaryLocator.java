@@ -123,10 +123,10 @@ final class PrimaryLocator {
         long silenceNanos = nowNanos - Math.min(waitingSinceNanos, nowNanos);
         waitingSinceNanos = attemptsInFlight ? nowNanos : NEVER;
         rejectionCount = 0;
+        if (searchStartNanos == NEVER || searchCausedBySilence) {
+            core.recordSilence(silenceNanos, nowNanos);
+        }
         if (searchStartNanos != NEVER) {
-            if (searchCausedBySilence) {
-                core.raiseSilenceTimeout(silenceNanos, nowNanos);
-            }
             endSearch();
             lastProblem = null;
             core.wakeAt(getNextTimerNanos(nowNanos));
