@@ -1,5 +1,7 @@
 # Baseline
 
+The tag `baseline` is 42d2e6b, the first commit that ran `forlane` at full size without a violation.
+
 `bin/viewstamp-test bench forlane` on one 32-core VM (AMD EPYC, 125 GiB, JDK 25) with default JVM options. The machine was
 shared with other work, which took 12 to 16 cores during every run, so these figures show behaviour under CPU shortage and
 say little about an idle machine.
