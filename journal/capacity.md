@@ -62,6 +62,19 @@ One bad step caps a bisection: the ZGC and io_uring runs each had one, in writes
 600,000 ops/s, as Shenandoah on epoll had. io_uring loads and works, but used the same CPU time, so epoll stays. The
 sweeps ended each run before its history check.
 
+## Old against new, alternately
+
+This VM's host was contended: its CPUs waited 120 to 210 s in each run of 42 s. The searches were cut off early.
+
+| | 04ff6bc | c1c4f74 |
+|---|---|---|
+| Saturated ops/s | 699,000, 571,000, 645,000 | 590,000, 626,000, 656,000 |
+| Highest rate that passed | none, 20,000, 22,000 | 41,000, 64,000, 22,000 |
+| Node cores at 157,000 to 192,000 ops/s | 9.5, 8.4, 8.4 | 6.0, 6.7, 6.9 |
+
+So the saving in CPU time is confirmed, and the sweeps' gain in saturated throughput is not. One run of `capacity-single`
+at c1c4f74 on that VM saturated at 460,000 ops/s on 3.5 cores, and passed 95,000 at p99 10 ms.
+
 ## Choice, and what remains
 
 The targets are missed. G1 stays the default, although Shenandoah is clearly better on this workload: it filled the
