@@ -1,0 +1,73 @@
+# The forlane workload on one machine
+
+**Problem.** `bench forlane` runs 60 node JVMs and 8 generator JVMs on 32 cores. It collapsed (`baseline.md`), and did so
+on an idle machine too.
+
+**Result.** It holds 145,000 ops/s without a failed operation. **The latency targets (p99 5 ms and 15 ms) are missed by about two
+orders of magnitude,** because the machine is saturated.
+
+## Runs
+
+Each row is **one** full-size run, not three alternating ones, so only large differences mean anything. All have a warm-up of 24-30 s
+and 10 s of measurement unless noted, and none had a violation. Write latencies were within 15% of read latencies.
+
+| Machine | Change | ops/s | Read p50, p99 (ms) | Node, generator cores | View numbers |
+|---|---|---|---|---|---|
+| A, idle | None (13ac47b) | 138,000 | 7,500, infinite | 24.1, 6.5 | 112 |
+| A | C1 only, in nodes and generators | full | 444, 2,685 | 18.0, 7.4 | 0 |
+| A | + `-Xms512m` and huge pages in nodes | full | 228, 1,179 | 18.1, 7.8 | 0 |
+| A | + at least 3 ms between WAL syncs | full | 164, 824 | 18.4, 7.7 | 0 |
+| A | The last row + 500 µs between loop iterations | full | 187, 1,234 | 19.3, 7.3 | 0 |
+| A | The same row + read rounds to all backups | full | 158, 999 | 18.5, 7.8 | 0 |
+| B, 5 cores taken | C1, `-Xms512m` and huge pages in nodes; C2 in generators | full | 173-335, 731-1,418 in three 5 s windows | | |
+| B, idle | + the client's silence timeout stays raised | full | 92, 412 | 18.4, 5.5 | 0 |
+| B, idle | + every process restricted to 8 cores, in overlapping ranges | full | 37, 241 | 23.4, 5.8 | 0 |
+| B, idle | **The two kept changes only;** default options, 60 s warm-up, 60 s measured | full | 133, 648 | 19.2, 5.7 | 0 |
+
+Machine A's host delayed its cores by 193 s in the first run, 50 s in the second and at most 8 s in the others, so part of the
+gain in the first three rows may be the host's.
+
+## Kept
+
+- **C1 only for nodes on an oversubscribed machine** (`LocalNode`). C2 threads used 13.1 cores after the warm-up, three times
+  the figure seen under contention, and the loops meanwhile ran profiling code. The cost is slower code: in `forlane-small` the replica
+  loops used 1.56 cores of user time with C1 and 1.08 with C2. The server's own default is unchanged. Generators keep C2, with which
+  their user time is 2.5 cores instead of 4.5.
+- **The client's silence timeout** fell back to 100 ms every 10 s. Keeping it raised cut new connections from 1,650 a second to 14-350.
+  Its gain in latency is not separated from the machine becoming idle. The cost: after long delays, a paused primary is probed later.
+
+## Not kept
+
+- **Pacing the WAL or the loops.** Under saturation a loop already waits 2 ms for a core, which batches as much. The WAL pacing saved
+  0.2 cores, and would delay writes on an idle node.
+- **A larger initial heap and huge pages** removed the collector's page faults (7,000 a second), but saved no measurable CPU, and
+  would distort the memory figures.
+- **Affinity.** The guest kernel leaves 4-5 cores idle, evenly spread, while about 70 threads are runnable. Five layouts applied in
+  turn to one run gave a p50 of 28-91 ms and a p99 of 263-530 ms; one core per generator had the best p50. The recovered cores went to
+  smaller batches. It is the most promising setting, but the layouts' ranges overlap, and it is specific to this kernel.
+- `nice 5` for the nodes and `SCHED_BATCH` for the loops lowered no latency. That run, with 5 cores taken by other work, had 78 view
+  numbers, so a saturated cluster still makes false suspicions.
+- A wrong guess: that wake-ups dominate. At this load a replica loop is scheduled only about 320 times a second.
+
+## CPU against the roofline
+
+The idle run with a p99 of 412 ms:
+
+| Threads | User, system (cores) | µs per operation |
+|---|---|---|
+| Replica loops | 8.2, 5.2 | 92 |
+| Generator loops | 2.5, 2.8 | 36 |
+| WAL writers (25,000 disk writes/s, 181 MB/s) | 1.2, 1.0 | 15 |
+| Control loops | 1.3, 0.4 | 12 |
+| Collectors, compilers and checkpoints | 1.0, 0.6 | 11 |
+
+The machine carries 708,000 TCP segments a second. At 7-11 µs each their roofline is 5-8 cores, and the loops' system time is 8.0, so the
+kernel's share is near its limit: each of the 40,000 client connections carries 4 requests a second, which cannot be batched. The
+headroom is in user time. Its profile is flat (virtual call stubs 6%, key search 4%, G1's barrier 3%), which suggests C1 code on cold caches.
+
+Latency follows from fair scheduling. A runnable thread gets about 0.35 cores; the generator loops need that much and the busiest
+nodes 0.5, so these queue while the light nodes run small batches. Collector pauses of 20-50 ms every 3 s in nodes and generators would
+by themselves exceed the p99 target.
+
+**Not tried:** C2 after a warm-up of many minutes or with less inlining, an ahead-of-time cache, a concurrent collector, pacing that follows
+the run queue's delay, and cheaper control loops.
