@@ -25,6 +25,9 @@ final class Election {
 
     ByteString leaderValue = ByteString.EMPTY;
 
+    /** The size of the owner's membership value, which the shard set already accounts for; 0 unless this is a shard. */
+    int reservedValueBytes;
+
     /** The revision of the grant; 0 without a leader. */
     long token;
 
@@ -41,6 +44,11 @@ final class Election {
 
     boolean isLedBy(Session session) {
         return session.equals(leader);
+    }
+
+    /** Returns by how much the accounted size would grow if {@code value} replaced {@link #leaderValue}. */
+    int computeAddedBytes(ByteString value) {
+        return Math.max(value.size(), reservedValueBytes) - Math.max(leaderValue.size(), reservedValueBytes);
     }
 
     LeaderInfo toLeaderInfo(long revision) {

@@ -127,7 +127,7 @@ final class Elections {
     void proclaim(Fence fence, ByteString value) {
         checkFence(fence);
         Election election = requireNonNull(electionsByName.get(fence.getElection()));
-        checkCapacity(value.size() - election.leaderValue.size());
+        checkCapacity(election.computeAddedBytes(value));
         setLeaderValue(election, value);
         effects.changedElections.add(election);
     }
@@ -145,8 +145,12 @@ final class Elections {
         if (session.shardSets.containsKey(name)) {
             return;
         }
-        checkCapacity(getEntryBytes(name, request.getValue())
-                + (shardSet == null ? getShardBytes(name, request.getShardCount()) : 0));
+        long valueCopyBytes =
+                (long) request.getShardCount() * request.getValue().size();
+        long addedShardBytes = shardSet == null
+                ? getShardBytes(name, request.getShardCount()) + valueCopyBytes
+                : Math.max(0, valueCopyBytes - shardSet.getReservedBytes());
+        checkCapacity(getEntryBytes(name, request.getValue()) + addedShardBytes);
         if (shardSet == null) {
             shardSet = addShardSet(name, request.getShardCount());
         }
@@ -164,7 +168,9 @@ final class Elections {
                 withdraw(election, session);
             }
         }
+        storedBytes -= shardSet.getReservedBytes();
         storedBytes -= getEntryBytes(name, shardSet.removeMember(session).value);
+        storedBytes += shardSet.getReservedBytes();
         unsettledShardSets.add(shardSet);
     }
 
@@ -269,6 +275,7 @@ final class Elections {
         }
         election.leader = session;
         election.token = token;
+        election.reservedValueBytes = election.shardSet == null ? 0 : election.shardSet.getMemberValueBytes(session);
         setLeaderValue(election, value);
         session.elections.put(election.name, election);
         if (election.shardSet != null) {
@@ -297,7 +304,7 @@ final class Elections {
     }
 
     private void setLeaderValue(Election election, ByteString value) {
-        storedBytes += value.size() - election.leaderValue.size();
+        storedBytes += election.computeAddedBytes(value);
         election.leaderValue = value;
     }
 
@@ -338,9 +345,10 @@ final class Elections {
     }
 
     private void addMember(ShardSet shardSet, Session session, ByteString value) {
+        storedBytes -= shardSet.getReservedBytes();
         shardSet.addMember(session, value);
         session.shardSets.put(shardSet.name, shardSet);
-        storedBytes += getEntryBytes(shardSet.name, value);
+        storedBytes += getEntryBytes(shardSet.name, value) + shardSet.getReservedBytes();
     }
 
     private static void addToHold(Election election, Hold hold) {

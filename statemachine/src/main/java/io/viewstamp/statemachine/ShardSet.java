@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class ShardSet {
     private final TreeSet<Member> membersByLoad =
             new TreeSet<>(Comparator.comparingInt(Member::getLoad).thenComparingLong(member -> member.changeSequence));
     private final int[] memberCountByLoad;
+    private final TreeMap<Integer, Integer> memberCountByValueBytes = new TreeMap<>();
     private long nextChangeSequence;
 
     ShardSet(String name, int shardCount) {
@@ -65,7 +67,17 @@ final class ShardSet {
         return members.isEmpty() && freeShards.size() == shards.size();
     }
 
+    /** Each grant copies its member's value and cannot be refused, so every shard reserves the largest value. */
+    long getReservedBytes() {
+        return memberCountByValueBytes.isEmpty() ? 0 : (long) shards.size() * memberCountByValueBytes.lastKey();
+    }
+
+    int getMemberValueBytes(Session session) {
+        return members.get(session.id).value.size();
+    }
+
     void addMember(Session session, ByteString value) {
+        memberCountByValueBytes.merge(value.size(), 1, Integer::sum);
         Member member = new Member(session, value);
         members.put(session.id, member);
         addToLoadOrder(member);
@@ -74,6 +86,7 @@ final class ShardSet {
     /** Removes a member whose grants have ended. */
     Member removeMember(Session session) {
         Member member = members.remove(session.id);
+        memberCountByValueBytes.computeIfPresent(member.value.size(), (_, count) -> count == 1 ? null : count - 1);
         removeFromLoadOrder(member);
         return member;
     }

@@ -13,6 +13,8 @@ import static io.viewstamp.statemachine.Requests.watchGrants;
 import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.ShardSetInfo;
@@ -36,6 +38,13 @@ class ShardSetTest {
         long sessionId = group.openSession(60_000);
         group.execute(joinShardSet(NAME, shardCount, sessionId));
         return sessionId;
+    }
+
+    private static Command.Builder joinWithLargestValue(String name, int shardCount, long sessionId) {
+        Command.Builder join = joinShardSet(name, shardCount, sessionId);
+        join.getJoinShardSetBuilder()
+                .setValue(ByteString.copyFrom(new byte[RequestValidator.MAX_CANDIDATE_VALUE_BYTES]));
+        return join;
     }
 
     /** Resigns every shard whose release is requested, and returns their number. */
@@ -75,6 +84,38 @@ class ShardSetTest {
         assertThat(grants.responses.get(1).getWatchGrants().getGrantsList())
                 .hasSize(50)
                 .allMatch(Grant::getReleaseRequested);
+    }
+
+    @Test
+    void joinIsRefusedIfItsValueInEveryShardWouldExceedTheSizeLimit() {
+        long sessionId = group.openSession(60_000);
+        Command.Builder join = joinWithLargestValue(NAME, 40_000, sessionId);
+        assertThat(group.call(write(join)).getFailure().getCode()).isEqualTo(FailureCode.LIMIT_EXCEEDED);
+        assertThat(group.primary.getInfo().getShardSetsList()).isEmpty();
+
+        // A later member receives no shard at its join, but all of them when the first one leaves.
+        addMember(40_000);
+        assertThat(group.getFailureCode(join)).isEqualTo(FailureCode.LIMIT_EXCEEDED);
+        assertThat(group.getShardSet(NAME).getMembersCount()).isEqualTo(1);
+    }
+
+    @Test
+    void largestValueIsReservedOncePerShardUntilItsLastMemberLeaves() throws IOException {
+        addMember(17_000);
+        long firstId = group.openSession(60_000);
+        long secondId = group.openSession(60_000);
+        group.execute(joinWithLargestValue(NAME, 17_000, firstId));
+        group.execute(joinWithLargestValue(NAME, 17_000, secondId));
+        group.execute(leaveShardSet(NAME, firstId));
+        Command.Builder joinOther = joinWithLargestValue("other", 17_000, firstId);
+        assertThat(group.call(write(joinOther)).getFailure().getCode()).isEqualTo(FailureCode.LIMIT_EXCEEDED);
+
+        group.restoreBackup();
+        group.changeView(true, 0);
+        assertThat(group.getFailureCode(joinOther)).isEqualTo(FailureCode.LIMIT_EXCEEDED);
+        group.execute(leaveShardSet(NAME, secondId));
+        group.execute(joinOther);
+        assertThat(group.getShardSet("other").getShardsList()).allMatch(shard -> shard.getSessionId() == firstId);
     }
 
     @Test
