@@ -151,6 +151,19 @@ class WatchTest extends ScriptedTest {
     }
 
     @Test
+    void pausedWatchEndsWhenTheClientCloses() {
+        Watch watch = openWatch();
+        watch.pause();
+        a.take(CANCEL_STREAM);
+        CompletableFuture<Void> closed = client.closeAsync();
+        loop.runDueTasks();
+        assertThat(closed).isCompleted();
+        assertThat(getError(watch.whenEnded()))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("the client is closed");
+    }
+
+    @Test
     void watchOfAReplacedGroupEnds() {
         Watch watch = openWatch();
         cluster.route = ScriptedCluster.createRoute(2, 1);

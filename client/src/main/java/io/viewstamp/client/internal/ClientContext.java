@@ -4,6 +4,9 @@ import io.viewstamp.client.core.ClientCore;
 import io.viewstamp.client.core.Failures;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.FailureCode;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -17,6 +20,9 @@ final class ClientContext {
     private final ClientCore core;
     private final Executor futureExecutor;
     private final Executor listenerExecutor;
+
+    /** Paused or throttled streams, which have no call for the core to fail when it closes. Confined to the loop. */
+    private final Set<ResumableStream<?>> suspendedStreams = new LinkedHashSet<>();
 
     ClientContext(ClientCore core, @Nullable Executor callbackExecutor) {
         this.core = core;
@@ -34,6 +40,20 @@ final class ClientContext {
 
     void runOnLoop(Runnable task) {
         core.getLoop().execute(task);
+    }
+
+    void setStreamSuspended(ResumableStream<?> stream, boolean suspended) {
+        if (suspended) {
+            suspendedStreams.add(stream);
+        } else {
+            suspendedStreams.remove(stream);
+        }
+    }
+
+    void failSuspendedStreams() {
+        List<ResumableStream<?>> streams = List.copyOf(suspendedStreams);
+        suspendedStreams.clear();
+        streams.forEach(stream -> stream.onFailure(Failures.CLIENT_CLOSED));
     }
 
     /** Returns the executor for the future of the operation being started; null if a blocking call will wait for it. */

@@ -93,6 +93,7 @@ public final class DefaultClient implements ViewstampClient {
     private void shutDown(boolean unregister) {
         listSessions().forEach(session -> session.end(LossReason.RESIGNED, Failures.CLIENT_CLOSED));
         context.getCore().close(unregister);
+        context.failSuspendedStreams();
         closed.fire(null);
     }
 }

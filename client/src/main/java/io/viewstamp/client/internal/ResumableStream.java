@@ -146,6 +146,7 @@ abstract class ResumableStream<T extends MessageLite> implements Subscription, C
 
     private void updateCall() {
         boolean shouldRun = !ended && !paused && !throttled;
+        context.setStreamSuspended(this, !ended && !shouldRun);
         if (!shouldRun && call != null) {
             call.cancelStream();
             call = null;
