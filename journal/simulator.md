@@ -26,6 +26,8 @@ epoch's members and write identical checkpoints, and that no unchecked exception
   stalled single connections were added for that reason.
 - The loss bound first counted a wiped node as recovered once it was normal. If its log ends with a reconfiguration, it
   must recover again in the next epoch. A second wipe then exceeded f, and the group was right to refuse service.
+  A second reader accepted this: no check changed and the excluded second losses exceed f, although the bound is
+  conservative, since it also excludes them after a proposed reconfiguration that never commits.
 
 ## Findings
 
@@ -54,3 +56,5 @@ A run of 100,000 seeds at 3c32644 had one failure, seed 12001546, and the check 
 memory and was killed before the write was durable, so it had sent nothing. It restarted, started view 3 from another
 quorum with a shorter uncommitted suffix, and left the view within the same step. The check saw only the first start and
 demanded that log. It now also records a start that shows only as a new last normal view.
+A second reader found it as strict: only the view's own primary can lower the bound, as before, and views whose start was
+missed now have one; neither version verifies that the superseded start was not durable.
