@@ -54,6 +54,7 @@ Only one run was at full size, and it failed. The three seeds per scenario at fu
   each request now provably reaches its intended side, and no check changed.
 - **No second node could lose its state (scenario).** One node then takes both disk faults. A second reader found this
   **less strict**: the old disk is wiped right after its start, without the 2-5 s of running, and at full size a side
-  without an eligible node is now skipped instead of failing the run, so check `old_disk_count` and `empty_disk_count` (2 each).
+  without an eligible node is now skipped instead of failing the run. Both are restored: the old disk
+  runs first, and the scenario requires one old and one empty disk on each side.
 - **The timeout of the scenarios' waits** rose from 2 to 3 minutes in 13ac47b. A second reader found this **less strict**
-  for waits that have no time limit of their own, such as repair and balance.
+  for waits that have no time limit of their own, such as repair and balance. It is 2 minutes again.

@@ -28,7 +28,7 @@ public final class ClusterObserver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterObserver.class);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(15);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
     /** A survey involves every node, so frequent ones would add to the load. */
     private static final Duration SURVEY_INTERVAL = Duration.ofMillis(200);

@@ -114,15 +114,21 @@ final class SplitHeal implements Scenario {
         }
         LOG.info("restarting {}; {} get old disks, the others empty ones", nodes, oldDisks.keySet());
         ScenarioRun.runConcurrently(nodes, name -> restartWithDisk(run.cluster.getNode(name), oldDisks.get(name)));
+        // The restarted nodes run for a while with only their own side's descriptors.
+        Duration runningTime = run.size.choose(Duration.ofSeconds(5), Duration.ofSeconds(2));
+        Thread.sleep(runningTime);
         if (nodes.size() == oldDisks.size()) {
             // In a small cluster every other node may share a group with this one, which then has both faults.
             restartWithDisk(run.cluster.getNode(nodes.getFirst()), null);
+            Thread.sleep(runningTime);
         }
-        run.report
-                .addField("old_disk_count", oldDisks.size())
-                .addField("empty_disk_count", Math.max(1, nodes.size() - oldDisks.size()));
-        // The restarted nodes run for a while with only their own side's descriptors.
-        Thread.sleep(run.size.choose(Duration.ofSeconds(5), Duration.ofSeconds(2)));
+        int emptyDiskCount = Math.max(1, nodes.size() - oldDisks.size());
+        int expectedCount = run.size.choose(2, 1);
+        run.report.addField("old_disk_count", oldDisks.size()).addField("empty_disk_count", emptyDiskCount);
+        run.checks.check(
+                oldDisks.size() == expectedCount && emptyDiskCount == expectedCount,
+                "old_disk_count=%d and empty_disk_count=%d must both be %d"
+                        .formatted(oldDisks.size(), emptyDiskCount, expectedCount));
     }
 
     /** {@code oldDisk} is null for an empty disk. */
