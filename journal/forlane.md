@@ -27,6 +27,11 @@ and 10 s of measurement unless noted, and none had a violation. Write latencies 
 Machine A's host delayed its cores by 193 s in the first run, 50 s in the second and at most 8 s in the others, so part of the
 gain in the first three rows may be the host's.
 
+One full-size `mass-view-change` (99911a2, seed 1) held the full rate with no failed operation, expired session or history violation.
+It **failed** one check: 2 unaffected groups changed view or epoch during the kill and rejoin. The failover p99 was 2,132 ms after the
+kill and 2,109 ms after the pause, against targets of 100 and 500 ms; all groups served after 1,856 and 1,328 ms. Where that time goes was
+not analysed. Saturation alone gives a p99 of 650 ms, and it raises the clients' and the failure detector's timeouts.
+
 ## Kept
 
 - **C1 only for nodes on an oversubscribed machine** (`LocalNode`). C2 threads used 13.1 cores after the warm-up, three times
