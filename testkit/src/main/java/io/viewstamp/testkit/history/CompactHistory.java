@@ -95,6 +95,19 @@ public final class CompactHistory implements History {
     /** Visits the operations scheduled from {@code startNanos} on and before {@code endNanos}. */
     public void forEachScheduledBetween(
             String namespace, long startNanos, long endNanos, Consumer<Operation> consumer) {
+        forEachScheduledBetween(namespace, startNanos, endNanos, consumer, _ -> {});
+    }
+
+    /**
+     * Also passes the records that a later one has replaced. While a writer runs, the replacement may be in a chunk
+     * that is not indexed or was already visited.
+     */
+    public void forEachScheduledBetween(
+            String namespace,
+            long startNanos,
+            long endNanos,
+            Consumer<Operation> consumer,
+            Consumer<Operation> replacedConsumer) {
         byte[] bytes = new byte[CHUNK_BYTES];
         for (Chunk chunk : chunksByNamespace.getOrDefault(namespace, List.of())) {
             int length = chunk.buffer().getInt(CompactFormat.USED_BYTES_OFFSET) - chunk.recordsOffset();
@@ -108,8 +121,8 @@ public final class CompactHistory implements History {
                 while (!input.isAtEnd()) {
                     boolean current = input.readBool();
                     Operation operation = CompactFormat.decodeOperation(namespace, input);
-                    if (current && operation.scheduledNanos() >= startNanos && operation.scheduledNanos() < endNanos) {
-                        consumer.accept(operation);
+                    if (operation.scheduledNanos() >= startNanos && operation.scheduledNanos() < endNanos) {
+                        (current ? consumer : replacedConsumer).accept(operation);
                     }
                 }
             } catch (IOException e) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Figures for the operations that were scheduled, and the grants that ended, in one time window. */
@@ -38,16 +39,26 @@ public final class WindowStatistics {
 
     private void addNamespace(CompactHistory history, String namespace) {
         Map<String, NavigableMap<Long, Operation>> intervalsByElection = new HashMap<>();
-        // The successor of a grant that ends in the window may be recorded after the window.
-        history.forEachScheduledBetween(namespace, startNanos, Long.MAX_VALUE, operation -> {
-            if (operation.kind() == OperationKind.LEAD) {
-                intervalsByElection
-                        .computeIfAbsent(operation.call().election(), _ -> new TreeMap<>())
-                        .put(operation.call().token(), operation);
-            } else if (operation.scheduledNanos() < endNanos) {
-                addOperation(operation);
-            }
-        });
+        Function<Operation, NavigableMap<Long, Operation>> getIntervals =
+                lead -> intervalsByElection.computeIfAbsent(lead.call().election(), _ -> new TreeMap<>());
+        // The successor of a grant that ends in the window may be recorded after the window. Each of its renewals
+        // replaces its record, also during this scan, and every version has the time of the grant.
+        history.forEachScheduledBetween(
+                namespace,
+                startNanos,
+                Long.MAX_VALUE,
+                operation -> {
+                    if (operation.kind() == OperationKind.LEAD) {
+                        getIntervals.apply(operation).put(operation.call().token(), operation);
+                    } else if (operation.scheduledNanos() < endNanos) {
+                        addOperation(operation);
+                    }
+                },
+                replaced -> {
+                    if (replaced.kind() == OperationKind.LEAD) {
+                        getIntervals.apply(replaced).putIfAbsent(replaced.call().token(), replaced);
+                    }
+                });
         intervalsByElection.values().forEach(this::addIntervals);
     }
 
