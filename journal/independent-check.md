@@ -62,3 +62,8 @@ The election and shard checks have been shown to fail only on constructed record
   documentation did not say, and it consumed most of seed 1's fault time. It now runs once, last, and not in the JUnit run.
 - The JUnit run was meant to take under a minute. It took 63 s on all cores and 156 s pinned to two, both with a load
   average above 200. It has not been timed on an idle machine.
+
+## After the last product change
+
+At f1c01fd, seeds 6 to 15 ran with `--duration 130`, each on its own 4-core VM and in a process session of its own. All ten
+passed all 33 checks, the seeds 6 and 7 that a SIGHUP had ended included.

@@ -19,8 +19,10 @@ of 3 and 5 members, for 150 s.
 | Commit | Seed | Checked operations | Violations | Unknown outcomes | Expired sessions | Operator commands |
 |---|---|---|---|---|---|---|
 | ab96443 | 71 | 1,447,821 | 0 | 10,303 | 0 | 0 |
+| f1c01fd | 72 | 1,328,677 | 0 | 6,032 | 0 | 0 |
 
 Every key was read back at the end. After the last power loss one node's groups had all recovered 13 s after the
 restart, 5 s of which were the start of a cold JVM on 2 cores.
 
-A node that restarts with its clock set back logs "Another process used the node name", which is false and harmless.
+The second run used VMs of 4 cores and had one power loss of all nodes. In the first, a node that restarted with its
+clock set back wrongly logged that another process had used its name, which is fixed.

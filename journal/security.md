@@ -40,3 +40,14 @@ The cores were saturated, so these runs give no ratio. The tail was much worse i
 established. One untested guess: a client whose primary is slow connects to other members and closes those connections
 after 5 s, and with TLS each of them costs a handshake when CPU is already short. The benchmark's clients have rights on
 all namespaces, so they skip the look-up of the group's name.
+
+## Cost on idle machines
+
+`bench forlane-small --warm-up 60s --duration 30s` at fcc98fd on three 8-core VMs, each first without and then with `--tls`.
+All held the full rate without a failure. The full `forlane` was not run with TLS, because it saturates its machine without it.
+
+| VM | Node cores | Read p50 (ms) | Read p99 (ms) |
+|---|---|---|---|
+| 1 | 4.0, 4.9 | 4.6, 9.9 | 24, 102 |
+| 2 | 4.4, 5.4 | 1.5, 6.1 | 13, 35 |
+| 3 | 4.1, 5.2 | 3.2, 6.0 | 21, 35 |

@@ -58,3 +58,13 @@ quorum with a shorter uncommitted suffix, and left the view within the same step
 demanded that log. It now also records a start that shows only as a new last normal view.
 A second reader found it as strict: only the view's own primary can lower the bound, as before, and views whose start was
 missed now have one; neither version verifies that the superseded start was not durable.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 867bfce | 1,020,000, on 80 machines; about 5,000 simulated hours | 0 |
+| f1c01fd | 105,600 others | 0 |
+
+In the first 989,400 of the million, every protocol event but one occurred. The rarest were
+`GROUP_RECOVERY_FETCHED_EPOCH_START` (147), `LEARNER_DISMISSED` (2,465) and `CHECKPOINT_DOWNLOAD_FAILED` (27,293), and
+refusal after more than f losses was checked 197,569 times. `INCARNATION_SUPERSEDED` never occurred: it needs a second
+process with one name, or a node that returns after it was declared lost, and only scripted tests have those.
