@@ -61,7 +61,7 @@ The run lasted about 20 s, and the log shows no compaction by the API server.
 (3 minutes, 218 faults, 350,544 operations). The load's keys, watches, leases and campaigns use this API; the scenario's
 own shard workers and probes stay on the native client. The proxy does not sit between a client and the etcd listener.
 
-The capacity figures in docs/etcd-api.md come from a shared machine. Saturated, the API cost 62 to 72 microseconds of
+The first capacity figures, in `peers.md`, come from a shared machine. Saturated, the API cost 62 to 72 microseconds of
 server CPU per operation and four etcd clusters 186 to 262. The layer has not been profiled. An earlier measurement of
 etcd on a quieter machine, with another client, reached 93,000 ops/s, which is more than half of our best run, so the
-factor of 2 needs a repeat on an idle machine.
+comparison was repeated on an idle machine; see `peers.md`.

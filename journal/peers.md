@@ -1,0 +1,84 @@
+# Comparison with ZooKeeper, etcd and the baseline
+
+**Problem.** The targets are ratios to the best peer, and the only figures for the peers came from shared machines.
+
+**Method.** One otherwise idle 32-core VM ran `baseline` (42d2e6b) and then six benchmarks of 8567b0f, three times over.
+Each was `bin/viewstamp-test bench WORKLOAD --system SYSTEM --duration 2s --warm-up 15s`. The host had other tenants: the
+VM's CPUs waited 34 s during the first baseline run of 56 s, 5 s during each of the others, and 31 to 35 s during each
+round of 8567b0f (about 325 s). [docs/performance.md](../docs/performance.md) has the resulting figures.
+
+## Against the baseline
+
+| `capacity`, rounds 1 to 3 | `baseline` | 8567b0f | Ratio of medians |
+|---|---|---|---|
+| ops/s at p99 10 ms | 59,905; 151,329; 104,754 | 83,958; 121,028; 172,759 | 1.16 |
+| ops/s saturated | 535,970; 1,099,232; 939,668 | 928,179; 1,127,046; 1,116,917 | 1.19 |
+| Server cores at the rate of the first row | 8.0; 10.0; 9.0 | 5.2; 5.1; 5.7 | 0.58 |
+
+The ranges of both rates overlap, and the baseline's worst run was the contended one, so no gain in rate is established.
+The saving in CPU time is. It includes the benchmark's change from 4 event loops per node to the default of 3.
+
+## Weaknesses of the measurement
+
+- **The search capped ZooKeeper.** Its upper bound is 1.1 times the saturated rate, and ZooKeeper passed every step in
+  four of six runs. A closed loop with 16,384 pending operations is evidently not its peak; its servers used only 8 of
+  12 cores. The search should raise the bound while steps pass.
+- **The peers saturate lower than with an earlier, separate client,** which reached 120,000 ops/s on ZooKeeper and 93,000
+  on four etcd clusters. The cause is not known. ZooKeeper's own client used up to 9.6 of the 20 generator cores.
+- **The checker reported 5 and 9 violations for ZooKeeper** in rounds 1 and 3 of `capacity-single`. The histories and the
+  kinds of violation were not kept. The driver takes a read's revision from the reply's zxid, which may be wrong for the
+  checker's ordering rules, so this is no evidence against ZooKeeper. To investigate, repeat with `--output-directory`.
+- **Steps of 2 s make the p99 noisy.** One collector pause can fail a step and cap the bisection, which probably explains
+  why Viewstamp's rate at the limit varies twofold and its saturated rate by a fifth.
+- One etcd cluster, and etcd on `capacity-single`, were not measured.
+
+## Earlier attempt
+
+The same command on a VM whose load average was 30 to 200 gave far lower rates, and
+overstated the ratio there (11x to 14x):
+
+| System | ops/s at p99 10 ms | ops/s saturated |
+|---|---|---|
+| `viewstamp-etcd` | 3,956; 4,273; 13,363 | 96,057; 118,629; 144,947 |
+| `etcd-sharded` | 288; 342; 1,085 | 45,728; 27,840; 61,734 |
+| `etcd` | 158; 0; 1,182 | 36,522; 23,826; 13,069 |
+
+## Raw results
+
+Each line has the workload, system, exit code and wall time. `cap`, `sat` and `core` are the rates at the limit, saturated,
+and saturated per core. `srv` and `gen` are server and generator cores at `cap`. `vc`, `viol` and `n` count view changes,
+violations and checked operations. `S:` gives server cores, generator cores and errors when saturated. Each step follows
+as `OFFERED_RATE:READ_P99_MS/WRITE_P99_MS`; no step had an error.
+
+`baseline`, rounds 1 to 3:
+
+```
+capacity viewstamp rc=0 56s cap=59905 sat=535970 core=44664 srv=8.034 gen=3.48 vc=0 viol=0 n=10986437 S:10.3/5.8/e0 294365:69.3/72.3 147495:37/39.3 73471:20/23.3 36770:7.22/9.7 55083:8.19/9.04 64374:18.8/21.4 59905:2.29/3.92 61991:14.4/19.4
+capacity viewstamp rc=0 56s cap=151329 sat=1099232 core=91603 srv=10.004 gen=5.665 vc=0 viol=0 n=21724109 S:11.0/8.0/e0 604340:34.7/37.5 302258:23.1/25.6 151329:5.98/7.28 226568:14.8/16.7 188900:19.3/21.2 169966:13.4/14.6 160487:18/19.6 155454:16/16.4
+capacity viewstamp rc=0 54s cap=104754 sat=939668 core=78306 srv=8.984 gen=4.505 vc=0 viol=0 n=17820987 S:10.9/7.9/e0 517204:35.1/37.5 258931:21.1/22.9 129286:8.26/10.1 64631:1.93/2.79 96989:4.59/4.86 112972:5.58/15.8 104754:5.61/8.1 108632:10.7/12.4
+```
+
+8567b0f, rounds 1 to 3:
+
+```
+capacity viewstamp rc=0 58s cap=83958 sat=928179 core=77348 srv=5.24 gen=3.96 vc=0 viol=0 n=17454741 S:9.5/7.3/e0 511188:43.3/35.2 254988:22/19.7 128210:15.2/12.6 63897:6.47/5.19 95577:11.7/5.68 79463:4.13/3.83 87830:12.1/5.03 83958:8.32/4.78 85508:17.9/11.4
+capacity zookeeper rc=0 54s cap=21855 sat=51211 core=4268 srv=7.124 gen=4.59 vc=0 viol=0 n=1355676 S:8.1/6.2/e0 27890:48.5/48.4 14112:4.03/4.11 21295:9.77/10 24555:13.3/13.8 22906:28.2/27.8 21855:7.86/7.68
+capacity etcd-sharded rc=0 48s cap=9324 sat=56989 core=4749 srv=9.309 gen=1.755 vc=0 viol=0 n=1484719 S:11.6/4.6/e0 31435:64.6/55.3 15727:29.4/22.8 7757:7.88/7.1 11682:14.4/11.8 9847:11.3/9.71 8686:7.89/7.06 9324:9.13/7.29 9476:11.2/9.78
+capacity viewstamp-etcd rc=0 53s cap=40791 sat=305111 core=25426 srv=8.559 gen=3.975 vc=0 viol=0 n=4636451 S:11.5/7.8/e0 167600:131/131 83749:20.7/20.5 41868:17.2/14 21021:2.49/3.29 31438:5.67/5.74 36583:4.96/3.99 39416:4.15/4.73 40791:4.62/4.42
+capacity-single viewstamp rc=0 63s cap=134766 sat=559753 core=46646 srv=2.89 gen=3.95 vc=0 viol=0 n=11695672 S:2.9/3.0/e0 308219:28.3/28.5 153232:11.5/14.6 76831:7.55/9.76 115378:6.3/8.66 134766:5.39/4.33 144390:15.2/14.6 138836:11.3/5.2
+capacity-single zookeeper rc=1 53s cap=55754 sat=52320 core=4360 srv=8.14 gen=9.089 vc=0 viol=5 n=1787069 S:8.4/6.6/e0 28812:5.07/5.37 42860:4.46/4.55 50173:8.09/8.29 53880:4.12/4.24 55754:7.14/7.79
+
+capacity viewstamp rc=0 56s cap=121028 sat=1127046 core=93921 srv=5.14 gen=4.31 vc=0 viol=0 n=21416602 S:9.7/7.0/e0 619063:34.6/31.1 309854:19.8/17.6 155432:21.3/17.1 77508:4.46/4 115979:6.05/5.36 135350:12.8/5.51 125704:15.3/13.4 121028:3.78/3.96
+capacity zookeeper rc=0 47s cap=50198 sat=47078 core=3923 srv=7.814 gen=8.644 vc=0 viol=0 n=1788120 S:7.8/5.5/e0 25826:4.1/4.28 38823:5.19/5.24 44879:6.25/6.46 48762:3.59/3.67 50198:6.9/6.98
+capacity etcd-sharded rc=0 48s cap=8799 sat=62496 core=5208 srv=9.419 gen=1.64 vc=0 viol=0 n=1488281 S:11.7/4.7/e0 34515:94.5/67.4 17148:24.2/19.1 8581:9.9/9.54 12966:18.4/15.4 10801:19.4/17.6 9768:12.1/10.3 9022:11.6/9.96 8799:9.54/9.1
+capacity viewstamp-etcd rc=0 52s cap=36902 sat=317050 core=26421 srv=8.569 gen=3.784 vc=0 viol=0 n=5107634 S:11.6/7.6/e0 174129:38.4/38.3 86938:19.9/20.5 43675:11.9/11.3 21876:6.53/5.91 32726:2.52/3.18 38285:15.6/16.1 35327:7.58/5.11 36902:7.55/5.34
+capacity-single viewstamp rc=0 69s cap=93686 sat=558214 core=46518 srv=2.785 gen=3.13 vc=0 viol=0 n=12034455 S:3.0/2.9/e0 306249:30.4/40 153495:13.4/15.9 76717:2.68/3.21 115267:14.5/8.82 95889:11.5/5.08 86616:5.52/7.42 91076:8.98/3.76 93686:9.7/9.08
+capacity-single zookeeper rc=0 55s cap=46014 sat=56921 core=4743 srv=7.674 gen=8.139 vc=0 viol=0 n=1879988 S:8.6/6.4/e0 31108:4.21/4.28 46842:11.9/12 39180:4.23/4.25 43263:3.45/3.6 44873:3.32/3.4 46014:3.74/3.85
+
+capacity viewstamp rc=0 55s cap=172759 sat=1116917 core=93076 srv=5.735 gen=5.005 vc=0 viol=0 n=22325191 S:9.6/7.2/e0 613716:29.2/28.1 307210:22.9/20.9 153487:4.58/5.08 230525:14.1/10.6 191596:15/8.05 172759:7.65/5.06 182101:16.8/9.54 177370:14.2/9.44
+capacity zookeeper rc=0 46s cap=58454 sat=54809 core=4567 srv=8.129 gen=9.629 vc=0 viol=0 n=1810900 S:8.4/7.0/e0 30219:5.76/6.62 45134:4.46/4.53 52391:6.4/6.56 56680:4.51/4.7 58454:5.36/5.4
+capacity etcd-sharded rc=0 50s cap=10788 sat=65959 core=5497 srv=9.514 gen=1.905 vc=0 viol=0 n=1599400 S:11.7/4.7/e0 36075:74.8/58.1 18109:18.2/13.8 9044:8.79/7.54 13575:17.5/14.2 11326:10/8.81 10184:7.76/7.62 10788:9.4/8.91 10951:16.3/13.3
+capacity viewstamp-etcd rc=0 52s cap=68615 sat=362099 core=30175 srv=9.419 gen=5.359 vc=0 viol=0 n=6819637 S:11.4/7.4/e0 199377:31.5/33 99793:20.7/18.4 49839:4.46/4.72 74113:13/12.2 62014:9.66/9.67 68615:9.82/9.02 71601:11.4/10.3 70164:16/13.5
+capacity-single viewstamp rc=0 65s cap=264416 sat=640375 core=53365 srv=3.1 gen=4.225 vc=0 viol=0 n=14920882 S:3.0/3.0/e0 352098:29.9/32.8 175951:3.78/4.18 264416:7.1/8.13 308397:26/26.8 286728:23.7/25.6 275111:15.1/11.3
+capacity-single zookeeper rc=1 53s cap=55543 sat=52126 core=4344 srv=8.029 gen=9.119 vc=0 viol=9 n=1755581 S:8.4/6.5/e0 28557:5.08/5.39 43074:5.82/5.99 50015:9.42/9.22 53790:5.02/5.22 55543:6.69/7.3
+```
