@@ -29,6 +29,7 @@ a lost shard, and all operations succeeded 2 s after the overload.
 | Without the scan interval | 9 | 164,000 | 115,000 | 75% | 670 MB | Failed; a quarter of the load was not sent |
 | The same | 29 | 159,000 | 224,000 | 97.5% | 670 MB | Failed the limit of 99% |
 | 300f378 | 29 | 152,000 | 212,000 | 99.3%, p99 874 ms | 654 MB | Passed |
+| fcc98fd, idle machine | 29 | 165,000 | 250,000 | 98.7% | 672 MB | Failed the limit of 99% |
 
 **Open.** Only one run has passed, and narrowly. The neighbours of a hot namespace wait almost a whole timeout; the cause
 is not known. Goodput under overload still exceeds the measured peak by 40%, so the offered load is only 2.1 times the

@@ -17,7 +17,7 @@
 ## Runs
 
 All ran on a shared 32-core VM at load averages of 55-270, so **no time below describes the product on an idle machine**.
-Only one run was at full size, and it failed. The three seeds per scenario at full size are still to be run.
+The three seeds per scenario at full size are still to be run.
 
 | Commit | Scenario, size, seed | Result |
 |---|---|---|
@@ -33,6 +33,17 @@ Only one run was at full size, and it failed. The three seeds per scenario at fu
 | a5db3a3 | All six, small on 2 cores, 1 | Passed in 29-94 s, 365 s in all. Failover p99 438 ms (kill) and 416 ms (pause), one view change per group, none elsewhere; agreement 1.70 s. |
 | a5db3a3 | `split-heal`, small on 2 cores, 4 | **Failed** in the scenario's set-up: no second node could lose its state within f. One node now takes both disk faults in that case. |
 | a2af500 | `split-heal`, small on 2 cores, 4 | Passed in 61 s; agreement 1.60 s |
+
+### At full size on an idle machine
+
+`forlane` saturates this machine (`forlane.md`), and every run missed a time limit or changed an unrelated view. None had a history violation.
+
+| Commit | Scenario, seed | Result |
+|---|---|---|
+| fcc98fd | `split-heal`, 201 | **Failed**: agreement and the end of stale replicas took 3,193 ms, and all nodes were alive after 3,502 ms, against 3,000. All other checks passed: 183 groups reconfigured, 20 of them twice and 38 on the small side, with two old and two empty disks. 36.0 million operations, no expired session. The read p50 of the whole run was 2.6 s, and 46 watches ended with a compaction error. |
+| fcc98fd | `recovery-under-load`, 202 | **Failed**: normal 6,458 ms (reboot) and 7,921 ms (wipe) after the launch of the process, against 5,000. No other check had failed, and 53.5 million operations had no violation, when the run was ended before it printed its figures. |
+
+`rebalance`, `catalog-down` and `node-faults` have not run at full size.
 
 ## What failed
 
