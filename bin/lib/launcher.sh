@@ -1,6 +1,6 @@
 # Builds a module when its sources have changed, and starts a JVM on it. Expects $root, the checkout.
 #
-#   .build/work/           a copy of the sources in which Maven runs. The checkout's target/ directories
+#   .build/sources/        a copy of the sources in which Maven runs. The checkout's target/ directories
 #                          stay untouched: classes compiled without analysis must not satisfy bin/test.
 #   .build/HASH/MODULE/    the jars of a module and its dependencies. Never modified once published.
 #   .build/HASH/lock       share-locked by every JVM that runs from HASH, which prevents its removal.
@@ -21,22 +21,22 @@ list_inputs() (
 )
 
 # Copies only changed files, so that Maven compiles incrementally.
-update_work_directory() {
-  local work=$build_root/work old_inputs path
-  mkdir -p "$work"
-  old_inputs=$(list_inputs "$work" || true)
+update_source_copy() {
+  local source_copy=$build_root/sources old_inputs path
+  mkdir -p "$source_copy"
+  old_inputs=$(list_inputs "$source_copy" || true)
   LC_ALL=C comm -23 <(echo "$old_inputs") <(echo "$inputs") | cut -c43- | while IFS= read -r path; do
     [[ -n $path ]] || continue
-    rm -f "$work/$path"
+    rm -f "$source_copy/$path"
     # Maven keeps the output of a deleted resource or schema.
-    [[ -e $root/$path || $path != ./*/src/* ]] || rm -rf "$work/${path%%/src/*}/target"
+    [[ -e $root/$path || $path != ./*/src/* ]] || rm -rf "$source_copy/${path%%/src/*}/target"
   done
   LC_ALL=C comm -13 <(echo "$old_inputs") <(echo "$inputs") | cut -c43- |
-    (cd "$root" && xargs -r -d '\n' cp --parents -t "$work")
+    (cd "$root" && xargs -r -d '\n' cp --parents -t "$source_copy")
 }
 
 publish_module() {
-  local module=$1 staging=$build_directory/$1.tmp target=$build_root/work/$1/target index=100 jar dependencies
+  local module=$1 staging=$build_directory/$1.tmp target=$build_root/sources/$1/target index=100 jar dependencies
   [[ ! -d $build_directory/$module ]] || return 0
   IFS=: read -r -a dependencies <"$target/runtime-classpath" || true
   rm -rf "$staging"
@@ -45,7 +45,7 @@ publish_module() {
   for jar in "$target"/viewstamp-"$module"-*.jar "${dependencies[@]}"; do
     cp "$jar" "$staging/$((index++))-${jar##*/}"
   done
-  cp "$build_root"/work/cli/src/main/resources/jvm/*.options "$build_directory/"
+  cp "$build_root"/sources/cli/src/main/resources/jvm/*.options "$build_directory/"
   mv "$staging" "$build_directory/$module"
 }
 
@@ -81,8 +81,8 @@ build_modules() {
   local module IFS=,
   is_built "$@" && return 0
   echo "viewstamp: building $*"
-  update_work_directory
-  if ! (cd "$build_root/work" &&
+  update_source_copy
+  if ! (cd "$build_root/sources" &&
     MAVEN_OPTS="-XX:TieredStopAtLevel=1 --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
       sh ./mvnw --batch-mode --quiet -Pquick --projects "$*" --also-make package dependency:build-classpath \
       -DincludeScope=runtime -Dmdep.outputFile=target/runtime-classpath 8<&- 9>&-); then
