@@ -1,24 +1,41 @@
 package io.viewstamp.protocol;
 
-/** A parsed node address. */
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A host name or IP address, and a port. An IPv6 host has brackets only in the text form. */
 public record HostAndPort(String host, int port) {
-    /** Parses HOST:PORT, with an IPv6 host in brackets, or throws {@link IllegalArgumentException}. */
+    public static final int MAX_PORT = 65_535;
+
+    private static final Pattern SYNTAX = Pattern.compile("(?:([\\w.-]+)|\\[([\\w:.%-]+)]):([0-9]{1,5})");
+
+    /** Parses HOST:PORT, or throws {@link IllegalArgumentException}. */
     public static HostAndPort parse(String address) {
-        if (!isValid(address)) {
+        Matcher matcher = SYNTAX.matcher(address);
+        if (!matchesWithValidPort(matcher)) {
             throw new IllegalArgumentException(
-                    "address '" + address + "' is not HOST:PORT with a port from 1 to 65535");
+                    "address '" + address + "' is not HOST:PORT with a port from 1 to " + MAX_PORT);
         }
-        int colonIndex = address.lastIndexOf(':');
-        String host = address.substring(0, colonIndex);
-        int port = Integer.parseInt(address.substring(colonIndex + 1));
         return new HostAndPort(
-                host.startsWith("[") && host.endsWith("]") ? host.substring(1, host.length() - 1) : host, port);
+                matcher.group(1) != null ? matcher.group(1) : matcher.group(2), Integer.parseInt(matcher.group(3)));
     }
 
     public static boolean isValid(String address) {
-        int colonIndex = address.lastIndexOf(':');
-        String portText = address.substring(colonIndex + 1);
-        int port = portText.matches("[0-9]{1,5}") ? Integer.parseInt(portText) : 0;
-        return colonIndex >= 1 && port >= 1 && port <= 65_535;
+        return matchesWithValidPort(SYNTAX.matcher(address));
+    }
+
+    public static List<String> formatAll(List<HostAndPort> addresses) {
+        return addresses.stream().map(HostAndPort::toString).toList();
+    }
+
+    private static boolean matchesWithValidPort(Matcher matcher) {
+        int port = matcher.matches() ? Integer.parseInt(matcher.group(3)) : 0;
+        return port >= 1 && port <= MAX_PORT;
+    }
+
+    @Override
+    public String toString() {
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
 }

@@ -8,15 +8,10 @@ import io.viewstamp.cli.command.Text;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import java.util.stream.Collectors;
-import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.TypeConversionException;
 
 /** A command that changes the cluster and reports one sentence. */
 abstract class AdminCommand extends ClientCommand {
     static final String LONG_TIMEOUT_NOTE = "The default timeout is 5m.";
-
-    /** Lets the cluster choose: 3, or 1 on a single node. */
-    static final int DEFAULT_REPLICA_COUNT = 0;
 
     final int reportDone(String message) {
         printResult(Text.escapeControls(message), result -> result.put("message", message));
@@ -39,15 +34,5 @@ abstract class AdminCommand extends ClientCommand {
                 .put("primary", route.getPrimary().isEmpty() ? null : route.getPrimary())
                 .putArray("members");
         route.getMembersList().forEach(member -> members.addObject().put("node", member.getNode()));
-    }
-
-    static final class ReplicaCountConverter implements ITypeConverter<Integer> {
-        @Override
-        public Integer convert(String text) {
-            if (!text.equals("3") && !text.equals("5")) {
-                throw new TypeConversionException("'" + text + "' is not 3 or 5");
-            }
-            return Integer.valueOf(text);
-        }
     }
 }

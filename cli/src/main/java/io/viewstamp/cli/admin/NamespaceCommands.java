@@ -33,12 +33,8 @@ public final class NamespaceCommands {
 
     @Command(name = "create", header = "Create a namespace.", description = "Exits with 1 if the name is in use.")
     static final class Create extends NamedCommand {
-        @Option(
-                names = "--replicas",
-                paramLabel = "3|5",
-                converter = ReplicaCountConverter.class,
-                description = "Default: 3, or 1 on a cluster of one node.")
-        int replicaCount = DEFAULT_REPLICA_COUNT;
+        @Mixin
+        ReplicasOption replicas = new ReplicasOption();
 
         @Option(
                 names = "--nodes",
@@ -55,7 +51,8 @@ public final class NamespaceCommands {
             Route route = client.getAdmin()
                     .createNamespace(CreateNamespaceRequest.newBuilder()
                             .setNamespace(name)
-                            .setReplicaCount(replicaCount == DEFAULT_REPLICA_COUNT ? nodes.size() : replicaCount)
+                            .setReplicaCount(
+                                    replicas.count == ReplicasOption.DEFAULT_COUNT ? nodes.size() : replicas.count)
                             .addAllNodes(nodes)
                             .setQuotaBytes(quotaBytes)
                             .build());
@@ -104,7 +101,7 @@ public final class NamespaceCommands {
 
     @Command(name = "resize", header = "Change the number of replicas.", description = AdminCommand.LONG_TIMEOUT_NOTE)
     static final class Resize extends NamedCommand {
-        @Option(names = "--replicas", required = true, paramLabel = "3|5", converter = ReplicaCountConverter.class)
+        @Option(names = "--replicas", required = true, paramLabel = "3|5", converter = ReplicasOption.Converter.class)
         int replicaCount;
 
         @Override

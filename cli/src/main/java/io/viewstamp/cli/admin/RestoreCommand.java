@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
         name = "restore",
@@ -23,12 +23,8 @@ import picocli.CommandLine.Option;
         description = "Exits with 1 if the namespace exists, and with 2 if FILE is damaged. "
                 + AdminCommand.LONG_TIMEOUT_NOTE)
 public final class RestoreCommand extends TransferCommand {
-    @Option(
-            names = "--replicas",
-            paramLabel = "3|5",
-            converter = ReplicaCountConverter.class,
-            description = "Default: 3, or 1 on a cluster of one node.")
-    int replicaCount = DEFAULT_REPLICA_COUNT;
+    @Mixin
+    ReplicasOption replicas = new ReplicasOption();
 
     @Override
     protected int run(ViewstampClient client) {
@@ -37,8 +33,8 @@ public final class RestoreCommand extends TransferCommand {
                     allNamespaces ? verifyAll(client.getAdmin()) : findSingleFile();
             Admin admin = getLongTimeoutAdmin(client);
             for (Map.Entry<String, Path> backup : filesByNamespace.entrySet()) {
-                BackupProgress total =
-                        admin.restoreNamespace(backup.getKey(), replicaCount, backup.getValue(), this::reportProgress);
+                BackupProgress total = admin.restoreNamespace(
+                        backup.getKey(), replicas.count, backup.getValue(), this::reportProgress);
                 reportTransfer("restored", backup.getKey(), total);
             }
         } catch (IOException e) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.protocol.StatusRequest;
 import java.time.Duration;
@@ -19,7 +20,9 @@ import picocli.CommandLine.Option;
 
 /** A command that talks to a cluster. */
 public abstract class ClientCommand extends BaseCommand {
-    public static final String DEFAULT_NAMESPACE = NamespaceNames.DEFAULT;
+    /** The first node of "viewstamp dev". */
+    public static final HostAndPort DEFAULT_ENDPOINT = new HostAndPort("127.0.0.1", 7401);
+
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
 
@@ -32,7 +35,7 @@ public abstract class ClientCommand extends BaseCommand {
             split = ",",
             paramLabel = "HOST:PORT",
             description = "Nodes to contact first. Default: $VIEWSTAMP_ENDPOINTS, or 127.0.0.1:7401.")
-    List<Address> endpoints = List.of();
+    List<HostAndPort> endpoints = List.of();
 
     @Option(
             names = {"-n", "--namespace"},
@@ -92,7 +95,7 @@ public abstract class ClientCommand extends BaseCommand {
     }
 
     protected final List<String> getEndpoints() {
-        return Address.formatAll(endpoints.isEmpty() ? List.of(Address.DEFAULT) : endpoints);
+        return HostAndPort.formatAll(endpoints.isEmpty() ? List.of(DEFAULT_ENDPOINT) : endpoints);
     }
 
     protected final Duration getTimeout(Duration defaultTimeout) {
@@ -100,7 +103,7 @@ public abstract class ClientCommand extends BaseCommand {
     }
 
     protected final String getNamespaceName() {
-        return Objects.requireNonNullElse(namespace, DEFAULT_NAMESPACE);
+        return Objects.requireNonNullElse(namespace, NamespaceNames.DEFAULT);
     }
 
     protected final Optional<String> getExplicitNamespaceName() {

@@ -1,6 +1,7 @@
 package io.viewstamp.cli.command;
 
 import io.viewstamp.client.FencingToken;
+import io.viewstamp.protocol.HostAndPort;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.TypeConversionException;
@@ -20,8 +21,16 @@ public final class Parsers {
                 .setUsageHelpWidth(HELP_WIDTH)
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .registerConverter(Duration.class, Durations::parse)
-                .registerConverter(Address.class, Address::parse)
+                .registerConverter(HostAndPort.class, Parsers::parseAddress)
                 .registerConverter(FencingToken.class, Parsers::parseFence);
+    }
+
+    public static HostAndPort parseAddress(String text) {
+        try {
+            return HostAndPort.parse(text.strip());
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage());
+        }
     }
 
     private static FencingToken parseFence(String text) {

@@ -1,6 +1,5 @@
 package io.viewstamp.cli.node;
 
-import io.viewstamp.cli.command.Address;
 import io.viewstamp.cli.command.BaseCommand;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
@@ -9,6 +8,8 @@ import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.HostAndPort;
+import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.nio.file.Files;
@@ -45,7 +46,7 @@ public final class DevCommand extends BaseCommand {
             names = "--base-port",
             paramLabel = "PORT",
             description = "The port of the first node; the others follow it. Default: 7401.")
-    int basePort = Address.DEFAULT.port();
+    int basePort = ClientCommand.DEFAULT_ENDPOINT.port();
 
     @Option(
             names = "--http-base-port",
@@ -71,12 +72,12 @@ public final class DevCommand extends BaseCommand {
     @Override
     protected int run() {
         int nodeCount = chooseNodeCount();
-        List<String> endpoints = Address.formatAll(listAddresses("--base-port", basePort, nodeCount));
-        List<Address> httpAddresses = listAddresses(
+        List<String> endpoints = HostAndPort.formatAll(listAddresses("--base-port", basePort, nodeCount));
+        List<HostAndPort> httpAddresses = listAddresses(
                 "--http-base-port",
                 Objects.requireNonNullElse(requestedHttpBasePort, basePort + HTTP_PORT_OFFSET),
                 nodeCount);
-        List<Address> etcdAddresses = listAddresses(
+        List<HostAndPort> etcdAddresses = listAddresses(
                 "--etcd-base-port",
                 Objects.requireNonNullElse(requestedEtcdBasePort, basePort + ETCD_PORT_OFFSET),
                 nodeCount);
@@ -106,13 +107,13 @@ public final class DevCommand extends BaseCommand {
         return ExitCode.SUCCESS;
     }
 
-    private static List<Address> listAddresses(String optionName, int firstPort, int nodeCount) {
-        int maxFirstPort = Address.MAX_PORT - nodeCount + 1;
+    private static List<HostAndPort> listAddresses(String optionName, int firstPort, int nodeCount) {
+        int maxFirstPort = HostAndPort.MAX_PORT - nodeCount + 1;
         if (firstPort < 1 || firstPort > maxFirstPort) {
             throw CommandException.ofUsage(optionName + " " + firstPort + " is not between 1 and " + maxFirstPort);
         }
         return IntStream.range(0, nodeCount)
-                .mapToObj(index -> new Address(Address.DEFAULT.host(), firstPort + index))
+                .mapToObj(index -> new HostAndPort(ClientCommand.DEFAULT_ENDPOINT.host(), firstPort + index))
                 .toList();
     }
 
@@ -141,8 +142,8 @@ public final class DevCommand extends BaseCommand {
                 .timeout(START_TIMEOUT)
                 .build()) {
             runUnlessExisting(() -> client.getAdmin().initCluster());
-            runUnlessExisting(() -> client.getAdmin().createNamespace(ClientCommand.DEFAULT_NAMESPACE, 0));
-            client.getNamespace(ClientCommand.DEFAULT_NAMESPACE).getInfo();
+            runUnlessExisting(() -> client.getAdmin().createNamespace(NamespaceNames.DEFAULT, 0));
+            client.getNamespace(NamespaceNames.DEFAULT).getInfo();
         }
     }
 
@@ -156,13 +157,13 @@ public final class DevCommand extends BaseCommand {
         }
     }
 
-    private void printInstructions(List<String> endpoints, Address httpAddress, Address etcdAddress) {
+    private void printInstructions(List<String> endpoints, HostAndPort httpAddress, HostAndPort etcdAddress) {
         Terminal terminal = getTerminal();
         terminal.printLine("Viewstamp is ready on " + String.join(",", endpoints) + ", with its data in "
                 + dataDirectory + ". Ctrl-C stops it.");
         terminal.printLine("Status page: http://" + httpAddress + "/");
         terminal.printLine("In another terminal:");
-        if (basePort != Address.DEFAULT.port()) {
+        if (basePort != ClientCommand.DEFAULT_ENDPOINT.port()) {
             terminal.printLine("  export VIEWSTAMP_ENDPOINTS=" + String.join(",", endpoints));
         }
         terminal.printLine("  viewstamp put greeting hello");

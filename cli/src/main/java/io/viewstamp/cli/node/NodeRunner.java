@@ -1,6 +1,5 @@
 package io.viewstamp.cli.node;
 
-import io.viewstamp.cli.command.Address;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.Signal;
@@ -8,6 +7,7 @@ import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.EtcdServer;
 import io.viewstamp.monitoring.MonitoringOptions;
 import io.viewstamp.monitoring.MonitoringServer;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
@@ -44,7 +44,7 @@ final class NodeRunner implements AutoCloseable {
     }
 
     /** Starts the HTTP listener first, because a liveness probe must succeed while a large state loads. */
-    void startMonitoredNode(ServerOptions.Builder builder, String nodeAddress, Address httpAddress) {
+    void startMonitoredNode(ServerOptions.Builder builder, String nodeAddress, HostAndPort httpAddress) {
         MonitoringServer monitoring;
         try {
             monitoring = MonitoringServer.start(new MonitoringOptions(

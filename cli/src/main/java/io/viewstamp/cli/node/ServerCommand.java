@@ -1,10 +1,11 @@
 package io.viewstamp.cli.node;
 
-import io.viewstamp.cli.command.Address;
 import io.viewstamp.cli.command.BaseCommand;
+import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.OptionSources;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.Identity;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
@@ -36,14 +37,14 @@ public final class ServerCommand extends BaseCommand {
 
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "The address for peers and clients.")
     @Nullable
-    Address listenAddress;
+    HostAndPort listenAddress;
 
     @Option(
             names = "--advertise",
             paramLabel = "HOST:PORT",
             description = "The address that others connect to. Default: --listen.")
     @Nullable
-    Address advertisedAddress;
+    HostAndPort advertisedAddress;
 
     @Option(
             names = "--seeds",
@@ -51,7 +52,7 @@ public final class ServerCommand extends BaseCommand {
             paramLabel = "HOST:PORT",
             description = "Some nodes of the cluster. May include this one.")
     @Nullable
-    List<Address> seeds;
+    List<HostAndPort> seeds;
 
     @Option(names = "--data-directory", paramLabel = "DIR", description = "Holds the log and the checkpoints.")
     @Nullable
@@ -92,7 +93,7 @@ public final class ServerCommand extends BaseCommand {
             paramLabel = "HOST:PORT",
             description = "Serve the status page, /metrics, /live and /ready on this address.")
     @Nullable
-    Address httpAddress;
+    HostAndPort httpAddress;
 
     @Option(
             names = "--etcd-listen",
@@ -161,10 +162,10 @@ public final class ServerCommand extends BaseCommand {
             throw CommandException.ofUsage("--name \"" + nodeName
                     + "\" must have 1 to 253 ASCII letters, digits, '.', '_' or '-', and begin with a letter or digit");
         }
-        Address listen = requireOption("--listen", listenAddress);
+        HostAndPort listen = requireOption("--listen", listenAddress);
         ServerOptions.Builder builder = ServerOptions.createBuilder(
                         nodeName, listen.toString(), requireOption("--data-directory", dataDirectory))
-                .setSeeds(Address.formatAll(requireOption("--seeds", seeds)))
+                .setSeeds(HostAndPort.formatAll(requireOption("--seeds", seeds)))
                 .setAdvertisedAddress(
                         Objects.requireNonNullElse(advertisedAddress, listen).toString())
                 .setZone(zone)
@@ -191,13 +192,15 @@ public final class ServerCommand extends BaseCommand {
     }
 
     /** Returns an address at which this process reaches its own node. */
-    private Address getLocalAddress() {
-        Address listen = requireOption("--listen", listenAddress);
-        return checkListenAddress("--listen", listen) ? new Address(Address.DEFAULT.host(), listen.port()) : listen;
+    private HostAndPort getLocalAddress() {
+        HostAndPort listen = requireOption("--listen", listenAddress);
+        return checkListenAddress("--listen", listen)
+                ? new HostAndPort(ClientCommand.DEFAULT_ENDPOINT.host(), listen.port())
+                : listen;
     }
 
     /** Returns true for a wildcard address. */
-    private boolean checkListenAddress(String optionName, Address listen) {
+    private boolean checkListenAddress(String optionName, HostAndPort listen) {
         List<InetAddress> resolved;
         try {
             resolved = List.of(InetAddress.getAllByName(listen.host()));

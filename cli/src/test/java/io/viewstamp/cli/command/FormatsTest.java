@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.HostAndPort;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,9 +26,11 @@ class FormatsTest {
 
     @Test
     void parsesAddresses() {
-        assertThat(Address.parse("node-1.example:80")).isEqualTo(new Address("node-1.example", 80));
-        assertThat(Address.parse("[::1]:7401")).isEqualTo(new Address("[::1]", 7401));
-        assertThatThrownBy(() -> Address.parse("::1:7401")).hasMessageContaining("HOST:PORT");
+        assertThat(HostAndPort.parse("node-1.example:80")).isEqualTo(new HostAndPort("node-1.example", 80));
+        assertThat(HostAndPort.parse("[::1]:7401"))
+                .isEqualTo(new HostAndPort("::1", 7401))
+                .hasToString("[::1]:7401");
+        assertThatThrownBy(() -> HostAndPort.parse("::1:7401")).hasMessageContaining("HOST:PORT");
     }
 
     @Test

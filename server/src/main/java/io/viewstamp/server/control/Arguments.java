@@ -68,8 +68,7 @@ final class Arguments {
     }
 
     static void checkAddress(String address) {
-        if (!address.chars().allMatch(character -> character > ' ' && character < 0x7f)
-                || !HostAndPort.isValid(address)) {
+        if (!HostAndPort.isValid(address)) {
             throw reject("endpoint=" + quote(address) + " must be HOST:PORT");
         }
     }

@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.cluster;
 
 import io.viewstamp.cli.process.Signal;
+import io.viewstamp.protocol.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -316,8 +317,8 @@ public final class LocalNode {
     }
 
     private static boolean isListening(String address) {
-        int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
-        try (Socket _ = new Socket(InetAddress.ofLiteral(address.substring(0, address.lastIndexOf(':'))), port)) {
+        HostAndPort target = HostAndPort.parse(address);
+        try (Socket _ = new Socket(InetAddress.ofLiteral(target.host()), target.port())) {
             return true;
         } catch (IOException e) {
             return false;

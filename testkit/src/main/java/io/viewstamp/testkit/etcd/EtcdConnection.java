@@ -13,8 +13,8 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.viewstamp.protocol.HostAndPort;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,10 +34,10 @@ final class EtcdConnection implements AutoCloseable {
     }
 
     EtcdConnection(String endpoint, String authority, EventLoop loop) {
-        URI uri = URI.create("http://" + endpoint);
+        HostAndPort target = HostAndPort.parse(endpoint);
         boolean isEpoll = loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
         this.loop = loop;
-        this.channel = NettyChannelBuilder.forAddress(new InetSocketAddress(uri.getHost(), uri.getPort()))
+        this.channel = NettyChannelBuilder.forAddress(new InetSocketAddress(target.host(), target.port()))
                 .overrideAuthority(authority)
                 .channelType(isEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .eventLoopGroup(loop)

@@ -3,8 +3,8 @@ package io.viewstamp.testkit.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewstamp.cli.command.Address;
 import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.cluster.PortAllocator;
@@ -222,7 +222,7 @@ class FaultProxyTest {
 
     private Socket openSocket(String target) throws IOException {
         Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(), Address.parse(target).port());
+                InetAddress.getLoopbackAddress(), HostAndPort.parse(target).port());
         sockets.add(socket);
         return socket;
     }
