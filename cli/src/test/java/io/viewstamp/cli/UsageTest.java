@@ -80,6 +80,7 @@ class UsageTest {
                 "restore /nonexistent/backup | does not exist",
                 "dev --nodes 0 | --nodes 0",
                 "server | --name is required",
+                "server --etcd-advertise _catalog=a:1 | '_catalog' is not a namespace name",
                 "server --name a,b | ASCII letters",
                 "help unknown | unknown command"
             })
@@ -144,6 +145,7 @@ class UsageTest {
         assertUsageError(
                 runServer("", "--listen=127.0.0.1:7401", "--http-listen=0.0.0.0:7501"),
                 "--http-listen 0.0.0.0:7501 is not a loopback address");
+        assertUsageError(runServer("", "--listen=127.0.0.1:7401", "--etcd-advertise=a:1"), "needs --etcd-listen");
         assertUsageError(runServer("insecure = true", "--listen=0.0.0.0:7401"), "--advertise is required");
     }
 

@@ -74,8 +74,8 @@ final class CallRouter extends HandlerRegistry {
         addMethod(
                 EtcdMethods.MEMBER_LIST,
                 _ -> Access.READ,
-                (call, keyspace, _) -> new UnaryHandler<>(
-                        call, keyspace, (view, _) -> ClusterCalls.listMembers(view, call, selector)));
+                (call, keyspace, headers) -> new UnaryHandler<>(
+                        call, keyspace, (view, _) -> ClusterCalls.listMembers(view, call, headers, selector)));
     }
 
     @Override

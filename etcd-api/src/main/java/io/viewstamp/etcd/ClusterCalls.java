@@ -3,6 +3,7 @@ package io.viewstamp.etcd;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Grpc;
+import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.util.NetUtil;
@@ -48,30 +49,38 @@ final class ClusterCalls {
         };
     }
 
+    /** Clients replace their endpoints with the client URLs, so each must select the namespace of {@code call} again. */
     static CompletableFuture<Etcd.MemberListResponse> listMembers(
-            Keyspace keyspace, ServerCall<?, ?> call, NamespaceSelector selector) {
-        // Each form selects the call's namespace again: by host name, or by listener and the client's own header.
-        String address = selector.findHostNamespace(call.getAuthority()) != null
-                ? call.getAuthority()
-                : NetUtil.toSocketAddressString(
-                        (InetSocketAddress) requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)));
+            Keyspace keyspace, ServerCall<?, ?> call, Metadata headers, NamespaceSelector selector) {
         String scheme = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION) == null ? "http://" : "https://";
         return keyspace.fetchStatus().thenApply(status -> {
             Etcd.MemberListResponse.Builder response =
                     Etcd.MemberListResponse.newBuilder().setHeader(keyspace.createHeader(0));
             for (NodeStatus node : status.getNodesList()) {
-                if (!node.getState().equals("removed")) {
-                    Etcd.Member.Builder member = Etcd.Member.newBuilder()
-                            .setId(Keyspace.computeMemberId(node.getName()))
-                            .setName(node.getName())
-                            .addPeerUrls("viewstamp://" + node.getAddress());
-                    if (member.getId() == response.getHeader().getMemberId()) {
-                        member.addClientUrls(scheme + address);
-                    }
-                    response.addMembers(member);
+                if (node.getState().equals("removed")) {
+                    continue;
+                }
+                Etcd.Member.Builder member = response.addMembersBuilder()
+                        .setId(Keyspace.computeMemberId(node.getName()))
+                        .setName(node.getName())
+                        .addPeerUrls("viewstamp://" + node.getAddress());
+                node.getEtcdAddressesList().stream()
+                        .map(EtcdAddress::parse)
+                        .filter(listener -> selector.selectsNamespace(listener, headers, keyspace.getName()))
+                        .forEach(listener -> member.addClientUrls(scheme + listener.address()));
+                if (member.getClientUrlsCount() == 0
+                        && member.getId() == response.getHeader().getMemberId()) {
+                    member.addClientUrls(scheme + getCalledAddress(call, selector));
                 }
             }
             return response.build();
         });
+    }
+
+    private static String getCalledAddress(ServerCall<?, ?> call, NamespaceSelector selector) {
+        return selector.findHostNamespace(call.getAuthority()) != null
+                ? requireNonNull(call.getAuthority())
+                : NetUtil.toSocketAddressString(
+                        (InetSocketAddress) requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)));
     }
 }

@@ -1,6 +1,5 @@
 package io.viewstamp.etcd;
 
-import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.security.NodeSecurity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,19 +15,12 @@ import org.jspecify.annotations.Nullable;
 public record EtcdOptions(
         String nodeName,
         String nodeAddress,
-        List<Listener> listeners,
+        List<EtcdAddress> listeners,
         String domain,
         int eventLoopCount,
         @Nullable NodeSecurity security) {
-    /** A listening address. Unless {@code namespace} is empty, it serves only that namespace. */
-    public record Listener(String host, int port, String namespace) {}
 
     public EtcdOptions {
         listeners = List.copyOf(listeners);
-        for (Listener listener : listeners) {
-            if (!listener.namespace().isEmpty() && !NamespaceNames.isValid(listener.namespace())) {
-                throw new IllegalArgumentException("'" + listener.namespace() + "' is not a namespace name");
-            }
-        }
     }
 }

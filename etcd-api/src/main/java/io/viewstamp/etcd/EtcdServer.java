@@ -58,7 +58,7 @@ public final class EtcdServer implements AutoCloseable {
     public static EtcdServer start(EtcdOptions options) throws IOException {
         EtcdServer server = new EtcdServer(options);
         try {
-            for (EtcdOptions.Listener listener : options.listeners()) {
+            for (EtcdAddress listener : options.listeners()) {
                 server.servers.add(server.buildServer(options, listener).start());
             }
             return server;
@@ -68,9 +68,10 @@ public final class EtcdServer implements AutoCloseable {
         }
     }
 
-    private Server buildServer(EtcdOptions options, EtcdOptions.Listener listener) {
+    private Server buildServer(EtcdOptions options, EtcdAddress listener) {
         NamespaceSelector selector = new NamespaceSelector(listener.namespace(), options.domain());
-        return NettyServerBuilder.forAddress(new InetSocketAddress(listener.host(), listener.port()))
+        return NettyServerBuilder.forAddress(new InetSocketAddress(
+                        listener.address().host(), listener.address().port()))
                 .channelFactory(this::createListeningChannel)
                 .addTransportFilter(connections)
                 .bossEventLoopGroup(loops)

@@ -73,6 +73,10 @@ final class Keyspace {
                 .thenApply(AdminResponse::getStatus);
     }
 
+    String getName() {
+        return namespace.getName();
+    }
+
     /** Returns what this node knows from gossip about the nodes and this namespace. */
     CompletableFuture<ClusterStatus> fetchStatus() {
         return fetchStatus(admin, namespace.getName());

@@ -2,6 +2,7 @@ package io.viewstamp.etcd;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.viewstamp.protocol.NamespaceNames;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,11 @@ final class NamespaceSelector {
     }
 
     String selectNamespace(@Nullable String authority, Metadata headers) {
-        String selected = listenerNamespace;
+        return selectNamespace(listenerNamespace, authority, headers);
+    }
+
+    private String selectNamespace(String dedicatedNamespace, @Nullable String authority, Metadata headers) {
+        String selected = dedicatedNamespace;
         Iterable<String> headerValues = headers.getAll(NAMESPACE_HEADER);
         if (headerValues != null) {
             for (String name : headerValues) {
@@ -44,6 +49,16 @@ final class NamespaceSelector {
         return authority.regionMatches(true, suffixIndex, hostSuffix, 0, hostSuffix.length())
                 ? authority.substring(0, suffixIndex)
                 : null;
+    }
+
+    /** Returns true if a call with {@code headers} to {@code listener}, on any node, selects {@code namespace}. */
+    boolean selectsNamespace(EtcdAddress listener, Metadata headers, String namespace) {
+        try {
+            return selectNamespace(listener.namespace(), listener.address().toString(), headers)
+                    .equals(namespace);
+        } catch (StatusRuntimeException conflict) {
+            return false;
+        }
     }
 
     private static String mergeSelection(String selected, String name, String source) {

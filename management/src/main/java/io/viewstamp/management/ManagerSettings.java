@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * The identity and parameters of one node's manager.
  *
+ * @param serviceAddresses addresses of further services of the node, which gossip spreads without reading them
  * @param seeds addresses, which may include this node's own
  * @param replacementTimeout how long a member has failed before it is replaced
  * @param failureTimeout the shortest silence after which a backup suspects its primary's node; the heartbeat interval
@@ -18,6 +19,7 @@ public record ManagerSettings(
         String name,
         String address,
         String zone,
+        List<String> serviceAddresses,
         List<String> seeds,
         Duration replacementTimeout,
         Duration failureTimeout,
@@ -27,6 +29,7 @@ public record ManagerSettings(
     public static final int DEFAULT_PREFERRED_PEER_COUNT = 8;
 
     public ManagerSettings {
+        serviceAddresses = List.copyOf(serviceAddresses);
         seeds = List.copyOf(seeds);
         if (failureTimeout.toMillis() < 40) {
             throw new IllegalArgumentException("failureTimeout=" + failureTimeout + " must be at least 40 ms");
@@ -34,7 +37,21 @@ public record ManagerSettings(
     }
 
     /** Creates settings with the default failure timeout and peer count. */
-    public ManagerSettings(String name, String address, String zone, List<String> seeds, Duration replacementTimeout) {
-        this(name, address, zone, seeds, replacementTimeout, DEFAULT_FAILURE_TIMEOUT, DEFAULT_PREFERRED_PEER_COUNT);
+    public ManagerSettings(
+            String name,
+            String address,
+            String zone,
+            List<String> serviceAddresses,
+            List<String> seeds,
+            Duration replacementTimeout) {
+        this(
+                name,
+                address,
+                zone,
+                serviceAddresses,
+                seeds,
+                replacementTimeout,
+                DEFAULT_FAILURE_TIMEOUT,
+                DEFAULT_PREFERRED_PEER_COUNT);
     }
 }

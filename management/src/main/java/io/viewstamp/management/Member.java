@@ -1,5 +1,7 @@
 package io.viewstamp.management;
 
+import java.util.List;
+
 /**
  * A node of the cluster as this node sees it. The load figures are derived from descriptors and primary hints.
  *
@@ -9,6 +11,7 @@ public record Member(
         String name,
         String address,
         String zone,
+        List<String> serviceAddresses,
         long processId,
         State state,
         NodeIntent intent,

@@ -53,6 +53,7 @@ final class TestNode implements ManagerHost {
                 name,
                 address,
                 zone,
+                List.of(),
                 List.of("address-0", "address-1"),
                 REPLACEMENT_TIMEOUT,
                 ManagerSettings.DEFAULT_FAILURE_TIMEOUT,

@@ -6,8 +6,21 @@ import java.util.List;
 /**
  * How a node presents itself to its cluster.
  *
+ * @param etcdAddresses where clients reach the etcd API of this node, each as [NAMESPACE=]HOST:PORT
  * @param seeds HOST:PORT addresses, which may include this node's own
  * @param replacementTimeout how long a member is dead before it is replaced
  */
 public record NodeIdentity(
-        String name, String advertisedAddress, String zone, List<String> seeds, Duration replacementTimeout) {}
+        String name,
+        String advertisedAddress,
+        String zone,
+        List<String> etcdAddresses,
+        List<String> seeds,
+        Duration replacementTimeout) {
+
+    /** Describes a node without the etcd API. */
+    public NodeIdentity(
+            String name, String advertisedAddress, String zone, List<String> seeds, Duration replacementTimeout) {
+        this(name, advertisedAddress, zone, List.of(), seeds, replacementTimeout);
+    }
+}

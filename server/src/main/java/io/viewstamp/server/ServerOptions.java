@@ -58,6 +58,7 @@ public record ServerOptions(
         private String advertisedAddress;
         private List<String> seeds = List.of();
         private String zone = "";
+        private List<String> etcdAddresses = List.of();
         private Duration replacementTimeout = Duration.ofSeconds(30);
         private @Nullable Path runtimeDirectory;
         private boolean trustDisk;
@@ -86,6 +87,11 @@ public record ServerOptions(
 
         public Builder setZone(String zone) {
             this.zone = zone;
+            return this;
+        }
+
+        public Builder setEtcdAddresses(List<String> etcdAddresses) {
+            this.etcdAddresses = etcdAddresses;
             return this;
         }
 
@@ -131,7 +137,13 @@ public record ServerOptions(
 
         public ServerOptions build() {
             return new ServerOptions(
-                    new NodeIdentity(name, advertisedAddress, zone, List.copyOf(seeds), replacementTimeout),
+                    new NodeIdentity(
+                            name,
+                            advertisedAddress,
+                            zone,
+                            List.copyOf(etcdAddresses),
+                            List.copyOf(seeds),
+                            replacementTimeout),
                     listenAddress,
                     dataDirectory,
                     runtimeDirectory,

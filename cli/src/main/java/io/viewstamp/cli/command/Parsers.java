@@ -1,9 +1,12 @@
 package io.viewstamp.cli.command;
 
 import io.viewstamp.client.FencingToken;
+import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.protocol.HostAndPort;
 import java.time.Duration;
+import java.util.function.Function;
 import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** The parser settings of every command line. */
@@ -21,16 +24,20 @@ public final class Parsers {
                 .setUsageHelpWidth(HELP_WIDTH)
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .registerConverter(Duration.class, Durations::parse)
-                .registerConverter(HostAndPort.class, Parsers::parseAddress)
+                .registerConverter(HostAndPort.class, toConverter(text -> HostAndPort.parse(text.strip())))
+                .registerConverter(EtcdAddress.class, toConverter(EtcdAddress::parse))
                 .registerConverter(FencingToken.class, Parsers::parseFence);
     }
 
-    public static HostAndPort parseAddress(String text) {
-        try {
-            return HostAndPort.parse(text.strip());
-        } catch (IllegalArgumentException e) {
-            throw new TypeConversionException(e.getMessage());
-        }
+    /** picocli prints only a {@link TypeConversionException} without its class name. */
+    private static <T> ITypeConverter<T> toConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        };
     }
 
     private static FencingToken parseFence(String text) {

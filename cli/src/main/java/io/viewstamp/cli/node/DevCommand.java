@@ -7,6 +7,7 @@ import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;
@@ -88,16 +89,14 @@ public final class DevCommand extends BaseCommand {
                 runner.startMonitoredNode(
                         ServerOptions.createBuilder(name, endpoints.get(index), dataDirectory.resolve(name))
                                 .setSeeds(endpoints)
+                                .setEtcdAddresses(
+                                        List.of(etcdAddresses.get(index).toString()))
                                 .setZone(Character.toString('a' + index % ZONE_COUNT))
                                 .setEventLoopCount(1),
                         endpoints.get(index),
                         httpAddresses.get(index));
                 runner.startEtcdApi(
-                        name,
-                        endpoints.get(index),
-                        List.of(new EtcdListenAddress("", etcdAddresses.get(index))),
-                        "",
-                        1);
+                        name, endpoints.get(index), List.of(new EtcdAddress("", etcdAddresses.get(index))), "", 1);
             }
             if (runner.runUnlessStopped(() -> prepareCluster(endpoints))) {
                 printInstructions(endpoints, httpAddresses.getFirst(), etcdAddresses.getFirst());

@@ -3,6 +3,7 @@ package io.viewstamp.cli.node;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.Signal;
+import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.EtcdServer;
 import io.viewstamp.monitoring.MonitoringOptions;
@@ -72,17 +73,11 @@ final class NodeRunner implements AutoCloseable {
     }
 
     void startEtcdApi(
-            String nodeName, String nodeAddress, List<EtcdListenAddress> addresses, String domain, int eventLoopCount) {
+            String nodeName, String nodeAddress, List<EtcdAddress> addresses, String domain, int eventLoopCount) {
         try {
-            etcdServers.add(EtcdServer.start(new EtcdOptions(
-                    nodeName,
-                    nodeAddress,
-                    addresses.stream().map(EtcdListenAddress::toListener).toList(),
-                    domain,
-                    eventLoopCount,
-                    security)));
-        } catch (IllegalArgumentException e) {
-            throw CommandException.ofUsage("--etcd-listen: " + e.getMessage());
+            etcdServers.add(EtcdServer.start(
+                    new EtcdOptions(nodeName, nodeAddress, addresses, domain, eventLoopCount, security)));
+
         } catch (IOException e) {
             throw new CommandException(ExitCode.NEGATIVE, "cannot start the etcd API: " + CommandException.describe(e));
         }

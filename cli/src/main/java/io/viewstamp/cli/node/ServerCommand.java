@@ -5,6 +5,7 @@ import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.OptionSources;
+import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.Identity;
 import io.viewstamp.security.NodeSecurity;
@@ -14,6 +15,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +101,18 @@ public final class ServerCommand extends BaseCommand {
             names = "--etcd-listen",
             split = ",",
             paramLabel = "[NAMESPACE=]HOST:PORT",
-            converter = EtcdListenAddress.Converter.class,
             description = "Serve the etcd v3 API on these addresses; with NAMESPACE, for that namespace only.")
     @Nullable
-    List<EtcdListenAddress> etcdAddresses;
+    List<EtcdAddress> etcdAddresses;
+
+    @Option(
+            names = "--etcd-advertise",
+            split = ",",
+            paramLabel = "[NAMESPACE=]HOST:PORT",
+            description = "The addresses that the member list gives to etcd clients. Default: --etcd-listen, with the"
+                    + " host of --advertise for a wildcard.")
+    @Nullable
+    List<EtcdAddress> advertisedEtcdAddresses;
 
     @Option(
             names = "--etcd-domain",
@@ -186,9 +196,31 @@ public final class ServerCommand extends BaseCommand {
             checkListenAddress("--http-listen", httpAddress);
         }
         if (etcdAddresses != null) {
-            etcdAddresses.forEach(etcd -> checkListenAddress("--etcd-listen", etcd.address()));
+            List<EtcdAddress> defaults =
+                    listReachableAddresses(etcdAddresses, Objects.requireNonNullElse(advertisedAddress, listen));
+            builder.setEtcdAddresses(Objects.requireNonNullElse(advertisedEtcdAddresses, defaults).stream()
+                    .map(EtcdAddress::toString)
+                    .toList());
+        } else if (advertisedEtcdAddresses != null) {
+            throw CommandException.ofUsage("--etcd-advertise needs --etcd-listen");
         }
         return builder;
+    }
+
+    /** Checks the listeners, and returns those that a client of {@code node} can reach, without wildcards. */
+    private List<EtcdAddress> listReachableAddresses(List<EtcdAddress> listeners, HostAndPort node) {
+        boolean isNodeLocal = isLoopback(resolveHost("--listen", requireOption("--listen", listenAddress)));
+        List<EtcdAddress> reachable = new ArrayList<>();
+        for (EtcdAddress listener : listeners) {
+            if (checkListenAddress("--etcd-listen", listener.address())) {
+                reachable.add(new EtcdAddress(
+                        listener.namespace(),
+                        new HostAndPort(node.host(), listener.address().port())));
+            } else if (isNodeLocal || !isLoopback(resolveHost("--etcd-listen", listener.address()))) {
+                reachable.add(listener);
+            }
+        }
+        return reachable;
     }
 
     /** Returns an address at which this process reaches its own node. */
@@ -201,18 +233,25 @@ public final class ServerCommand extends BaseCommand {
 
     /** Returns true for a wildcard address. */
     private boolean checkListenAddress(String optionName, HostAndPort listen) {
-        List<InetAddress> resolved;
-        try {
-            resolved = List.of(InetAddress.getAllByName(listen.host()));
-        } catch (UnknownHostException e) {
-            throw CommandException.ofUsage(optionName + " " + listen + " does not resolve to an IP address");
-        }
-        if (!insecure && !securityOptions.isEnabled() && !resolved.stream().allMatch(InetAddress::isLoopbackAddress)) {
+        List<InetAddress> resolved = resolveHost(optionName, listen);
+        if (!insecure && !securityOptions.isEnabled() && !isLoopback(resolved)) {
             throw CommandException.ofUsage(optionName + " " + listen
                     + " is not a loopback address, and without TLS anyone" + " who reaches it has full access; pass "
                     + SecurityOptions.OPTION_NAMES + ", or --insecure to accept that");
         }
         return resolved.stream().anyMatch(InetAddress::isAnyLocalAddress);
+    }
+
+    private static List<InetAddress> resolveHost(String optionName, HostAndPort address) {
+        try {
+            return List.of(InetAddress.getAllByName(address.host()));
+        } catch (UnknownHostException e) {
+            throw CommandException.ofUsage(optionName + " " + address + " does not resolve to an IP address");
+        }
+    }
+
+    private static boolean isLoopback(List<InetAddress> addresses) {
+        return addresses.stream().allMatch(InetAddress::isLoopbackAddress);
     }
 
     private static <T> T requireOption(String optionName, @Nullable T value) {

@@ -69,7 +69,9 @@ public final class EntryRules {
         if (entry.hasMember() && previous != null) {
             MemberEntry member = entry.getMember();
             return !member.getAddress().equals(previous.getMember().getAddress())
-                    || !member.getZone().equals(previous.getMember().getZone());
+                    || !member.getZone().equals(previous.getMember().getZone())
+                    || !member.getServiceAddressesList()
+                            .equals(previous.getMember().getServiceAddressesList());
         }
         return !entry.hasHint();
     }

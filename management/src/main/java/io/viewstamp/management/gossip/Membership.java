@@ -59,6 +59,7 @@ public final class Membership {
                 .setName(settings.name())
                 .setAddress(settings.address())
                 .setZone(settings.zone())
+                .addAllServiceAddresses(settings.serviceAddresses())
                 .setProcessId(host.getRandom().nextLong() | 1)
                 .setIncarnation(host.getWallClockMicros())
                 .build();

@@ -415,6 +415,7 @@ public final class GossipManager implements Manager {
                 node,
                 entry.getAddress(),
                 entry.getZone(),
+                entry.getServiceAddressesList(),
                 entry.getProcessId(),
                 membership.getState(node),
                 intents.getNodeIntent(node),

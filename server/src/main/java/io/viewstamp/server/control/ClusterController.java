@@ -42,6 +42,7 @@ public final class ClusterController implements ControlPlane {
                 identity.name(),
                 identity.advertisedAddress(),
                 identity.zone(),
+                identity.etcdAddresses(),
                 identity.seeds(),
                 identity.replacementTimeout());
         this.rpc = new NodeRpc(identity.name(), dataPlane, scheduler, new MessageReceiver());

@@ -104,6 +104,7 @@ final class StatusReporter {
                 .setName(member.name())
                 .setAddress(member.address())
                 .setZone(member.zone())
+                .addAllEtcdAddresses(member.serviceAddresses())
                 .setState(describeState(member))
                 .setReplicaCount(member.replicaCount())
                 .setPrimaryCount(member.primaryCount());

@@ -116,7 +116,11 @@ class EtcdClientsTest {
         Programs.requireEtcdctl();
         assertThat(runEtcdctl("endpoint", "health").lines()).hasSize(3).allMatch(line -> line.contains("is healthy"));
         assertThat(runEtcdctl("endpoint", "status").lines()).hasSize(3).anyMatch(line -> line.contains("true, false"));
-        assertThat(runEtcdctl("member", "list")).contains("n1", "n2", "n3");
+        assertThat(runEtcdctl("member", "list")).contains("n1", "n2", "n3").contains(cluster.getEtcdEndpoints());
+        // This option replaces the endpoints with the client URLs of the member list.
+        assertThat(runEtcdctl("endpoint", "health", "--cluster").lines())
+                .hasSize(3)
+                .allMatch(line -> line.contains("is healthy"));
         assertThat(runEtcdctl("alarm", "list")).isEmpty();
         assertThat(runFailingEtcdctl("member", "remove", "1")).contains("Unimplemented", "viewstamp node");
         assertThat(runFailingEtcdctl("user", "list")).contains("Unimplemented", "users and roles");

@@ -43,10 +43,27 @@ class EtcdNamespaceSelectionTest {
                 assertThat(listKeys(cluster, "billing"))
                         .containsExactly("by-all", "by-header", "by-host", "by-listener");
                 assertThat(listKeys(cluster, "default")).containsExactly("by-none");
-                assertThat(listClientUrls(dedicated, dedicated)).containsExactly("http://" + dedicated);
-                assertThat(listClientUrls(shared, "billing.etcd.test:2379"))
-                        .containsExactly("http://billing.etcd.test:2379");
+                assertThat(listClientUrls(dedicated, dedicated, "")).containsExactly("http://" + dedicated);
+                assertThat(listClientUrls(shared, "billing.etcd.test:2379", "")).containsExactly("http://" + dedicated);
+                assertThat(listClientUrls(shared, shared, "billing"))
+                        .containsExactly("http://" + shared, "http://" + dedicated);
+                assertThat(listClientUrls(shared, shared, "")).containsExactly("http://" + shared);
+                cluster.createNamespace("orders", 0);
+                assertThat(listClientUrls(shared, "orders.etcd.test:2379", ""))
+                        .containsExactly("http://orders.etcd.test:2379");
             }
+        }
+    }
+
+    @Test
+    void memberListHasAdvertisedAddressOfEveryNode() {
+        try (LocalCluster cluster = LocalCluster.start(new ClusterOptions(3)
+                .setEtcdApi(true)
+                .addJvmOptions("-XX:TieredStopAtLevel=1")
+                .addServerArguments("--etcd-advertise={node}.test:2379,billing={node}.test:2380"))) {
+            String endpoint = cluster.getEtcdEndpoints().getFirst();
+            assertThat(listClientUrls(endpoint, endpoint, ""))
+                    .containsExactly("http://n1.test:2379", "http://n2.test:2379", "http://n3.test:2379");
         }
     }
 
@@ -56,11 +73,11 @@ class EtcdNamespaceSelectionTest {
         }
     }
 
-    private static List<String> listClientUrls(String endpoint, String authority) {
-        try (BlockingEtcdClient client = new BlockingEtcdClient(endpoint, authority, "")) {
-            return client.call(EtcdMethods.MEMBER_LIST, Etcd.NoFields.getDefaultInstance())
-                    .getMembers(0)
-                    .getClientUrlsList();
+    private static List<String> listClientUrls(String endpoint, String authority, String namespace) {
+        try (BlockingEtcdClient client = new BlockingEtcdClient(endpoint, authority, namespace)) {
+            return client.call(EtcdMethods.MEMBER_LIST, Etcd.NoFields.getDefaultInstance()).getMembersList().stream()
+                    .flatMap(member -> member.getClientUrlsList().stream())
+                    .toList();
         }
     }
 
