@@ -30,8 +30,8 @@ public interface DataPlane {
     /** Sets the id that handshakes check; until then it is 0, which matches any. */
     void setClusterId(long clusterId);
 
-    /** Durably stores the control plane's record under {@code key}, or deletes it if {@code value} is null. */
-    void storeRecord(String key, byte @Nullable [] value, Runnable onDurable);
+    /** Durably stores the control plane's record under {@code key}. */
+    void storeRecord(String key, byte[] value, Runnable onDurable);
 
     /** Sets or changes the address of {@code node}. Connections open on first use and close when long unused. */
     void setPeerAddress(String node, String address);

@@ -48,7 +48,8 @@ public final class Server implements AutoCloseable {
                 runtime::getNanoTime,
                 runtime.createRandom());
         StorageOptions storageOptions = StorageOptions.createDefault(name, options.trustDisk());
-        node = new Node(options.identity(), options.node(), storageOptions, environment, runtime, options.observer());
+        node = new Node(
+                options.identity(), NodeOptions.DEFAULT, storageOptions, environment, runtime, options.observer());
     }
 
     /**

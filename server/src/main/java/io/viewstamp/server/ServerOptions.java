@@ -23,7 +23,6 @@ public record ServerOptions(
         @Nullable Path runtimeDirectory,
         boolean trustDisk,
         int eventLoopCount,
-        NodeOptions node,
         NodeObserver observer,
         @Nullable NodeSecurity security,
         Consumer<String> exitHandler) {
@@ -63,7 +62,7 @@ public record ServerOptions(
         private @Nullable Path runtimeDirectory;
         private boolean trustDisk;
         private int eventLoopCount = getDefaultEventLoopCount();
-        private NodeOptions node = NodeOptions.DEFAULT;
+
         private NodeObserver observer = NodeObserver.NONE;
         private @Nullable NodeSecurity security;
         private Consumer<String> exitHandler = _ -> System.exit(1);
@@ -115,11 +114,6 @@ public record ServerOptions(
             return this;
         }
 
-        public Builder setNodeOptions(NodeOptions node) {
-            this.node = node;
-            return this;
-        }
-
         public Builder setObserver(NodeObserver observer) {
             this.observer = observer;
             return this;
@@ -149,7 +143,6 @@ public record ServerOptions(
                     runtimeDirectory,
                     trustDisk,
                     eventLoopCount,
-                    node,
                     observer,
                     security,
                     exitHandler);

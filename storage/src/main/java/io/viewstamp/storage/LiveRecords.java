@@ -40,13 +40,7 @@ final class LiveRecords {
                 addBytes(rewrite.groupId(), sizeBytes);
             }
             case WalRecord.Deletion deletion -> removePin(deletion.groupId());
-            case WalRecord.NodeRecord node -> {
-                if (node.value() == null) {
-                    nodeRecords.remove(node.key());
-                } else {
-                    nodeRecords.put(node.key(), node);
-                }
-            }
+            case WalRecord.NodeRecord node -> nodeRecords.put(node.key(), node);
         }
     }
 

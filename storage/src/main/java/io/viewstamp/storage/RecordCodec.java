@@ -38,7 +38,7 @@ final class RecordCodec {
                     case WalRecord.Append append -> getLength(append.metadata()) + sumLengths(append.entries());
                     case WalRecord.Rewrite rewrite -> rewrite.metadata().length + sumLengths(rewrite.entries());
                     case WalRecord.Deletion _ -> 0;
-                    case WalRecord.NodeRecord node -> node.key().length() + getLength(node.value());
+                    case WalRecord.NodeRecord node -> node.key().length() + node.value().length;
                 };
     }
 
@@ -121,7 +121,7 @@ final class RecordCodec {
                         readEntries(input),
                         input.readLong());
             case DELETION -> new WalRecord.Deletion(input.readLong());
-            case NODE_RECORD -> new WalRecord.NodeRecord(new String(readArray(input), UTF_8), readOptionalArray(input));
+            case NODE_RECORD -> new WalRecord.NodeRecord(new String(readArray(input), UTF_8), readArray(input));
             default -> throw new MalformedRecordException("unknown record type=" + type);
         };
     }

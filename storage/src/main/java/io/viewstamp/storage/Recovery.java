@@ -143,14 +143,7 @@ final class Recovery {
                         .computeIfAbsent(rewrite.groupId(), ReplayedGroup::new)
                         .applyRewrite(rewrite);
             case WalRecord.Deletion deletion -> replayedGroups.remove(deletion.groupId());
-            case WalRecord.NodeRecord node -> {
-                byte[] value = node.value();
-                if (value == null) {
-                    nodeRecords.remove(node.key());
-                } else {
-                    nodeRecords.put(node.key(), value);
-                }
-            }
+            case WalRecord.NodeRecord node -> nodeRecords.put(node.key(), node.value());
         }
     }
 

@@ -121,11 +121,6 @@ public final class Storage implements Closeable {
         return log.submit(new WalRecord.NodeRecord(key, value), null);
     }
 
-    /** Returns the write sequence. */
-    public long deleteNodeRecord(String key) {
-        return log.submit(new WalRecord.NodeRecord(key, null), null);
-    }
-
     /** Returns the size of the writes that are not durable yet. The caller bounds it by admission control. */
     public long getPendingBytes() {
         return log.getPendingBytes();

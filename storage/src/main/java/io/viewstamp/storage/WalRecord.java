@@ -28,6 +28,5 @@ sealed interface WalRecord {
 
     record Deletion(long groupId) implements WalRecord {}
 
-    /** Deletes the key if {@code value} is null. */
-    record NodeRecord(String key, byte @Nullable [] value) implements WalRecord {}
+    record NodeRecord(String key, byte[] value) implements WalRecord {}
 }

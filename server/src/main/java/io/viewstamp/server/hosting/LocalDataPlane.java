@@ -71,10 +71,8 @@ final class LocalDataPlane implements DataPlane {
     }
 
     @Override
-    public void storeRecord(String key, byte @Nullable [] value, Runnable onDurable) {
-        long sequence = value == null
-                ? context.storage().deleteNodeRecord(key)
-                : context.storage().putNodeRecord(key, value);
+    public void storeRecord(String key, byte[] value, Runnable onDurable) {
+        long sequence = context.storage().putNodeRecord(key, value);
         durability.await(sequence, _ -> onDurable.run());
     }
 

@@ -131,8 +131,9 @@ final class StorageWorkload implements StorageListener {
 
     /** Syncs everything, and then a last frame that changes nothing. */
     void finishWrites() {
+        putNodeRecord("last", "");
         runAllTasks();
-        recordState(storage.deleteNodeRecord("unused"));
+        putNodeRecord("last", "");
         runAllTasks();
     }
 
@@ -150,13 +151,12 @@ final class StorageWorkload implements StorageListener {
 
     private void writeNodeRecord() {
         String key = "key" + random.nextInt(4);
-        if (random.nextInt(3) == 0) {
-            nodeRecords.remove(key);
-            recordState(storage.deleteNodeRecord(key));
-        } else {
-            nodeRecords.put(key, createText(8));
-            recordState(storage.putNodeRecord(key, nodeRecords.get(key).getBytes(UTF_8)));
-        }
+        putNodeRecord(key, random.nextInt(3) == 0 ? "" : createText(8));
+    }
+
+    private void putNodeRecord(String key, String value) {
+        nodeRecords.put(key, value);
+        recordState(storage.putNodeRecord(key, value.getBytes(UTF_8)));
     }
 
     private void writeGroup(long groupId) {
