@@ -29,6 +29,7 @@ import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedClientRuntime;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
+import io.viewstamp.testkit.cluster.Groups;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Simulated nodes n1, n2, ..., and a client that sends each request to a chosen node, without retries. */
 public final class ScriptedCluster {
@@ -277,10 +277,8 @@ public final class ScriptedCluster {
                         .toList()
                         .equals(List.of(namespaces))
                 && status.getNodesList().stream().allMatch(node -> node.getStaleGroupIdsCount() == 0)
-                && Stream.concat(Stream.of(status.getCatalog()), status.getNamespacesList().stream())
-                        .allMatch(group -> group.getServing()
-                                && group.getMembersList().stream()
-                                        .allMatch(member -> member.getStatus().equals("normal")));
+                && status.hasCatalog()
+                && Groups.listGroups(status).stream().allMatch(Groups::isHealthy);
     }
 
     Response resolve(String node, String namespace) {

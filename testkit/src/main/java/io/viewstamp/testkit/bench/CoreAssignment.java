@@ -1,12 +1,12 @@
 package io.viewstamp.testkit.bench;
 
+import io.viewstamp.testkit.cluster.ChildProcesses;
 import io.viewstamp.testkit.load.LoadSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Splits the machine's cores between servers and generators. Both lists are empty if nothing is pinned. */
@@ -52,20 +52,12 @@ public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> gene
         return !generatorCores.isEmpty();
     }
 
-    public String formatNodeCores(int nodeIndex) {
-        return formatCpuList(coresByNode.get(nodeIndex));
-    }
-
     /** Pins the generators. A fifth of their cores is left to the kernel's network work and the collector. */
     public LoadSettings pinGenerators(LoadSettings settings) {
         return settings.withCores(formatGeneratorCores(), generatorCores.size() * 4 / 5);
     }
 
     String formatGeneratorCores() {
-        return formatCpuList(generatorCores);
-    }
-
-    private static String formatCpuList(List<Integer> cores) {
-        return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        return ChildProcesses.formatCpuList(generatorCores);
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts processes that the kernel kills when this JVM ends, even if they are paused or the JVM is killed. */
@@ -40,6 +41,15 @@ public final class ChildProcesses {
         } finally {
             builder.command(command);
         }
+    }
+
+    /** Returns the start of a command that runs on {@code cores}, or on any if that is empty. */
+    public static List<String> buildPinningPrefix(List<Integer> cores) {
+        return cores.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", formatCpuList(cores));
+    }
+
+    public static String formatCpuList(List<Integer> cores) {
+        return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 
     /** Returns the command that runs the viewstamp command under the launcher's profile "server" or "client". */

@@ -4,20 +4,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Settings of a {@link LocalCluster}. Must not be modified after the cluster has started. */
 public final class ClusterOptions {
     final int nodeCount;
-    int zoneCount = 3;
+
     int eventLoopCount = 1;
     int heapMegabytes = 512;
     final List<String> jvmOptions = new ArrayList<>();
     final List<String> serverArguments = new ArrayList<>();
 
-    @Nullable
-    IntFunction<String> cpuListByNodeIndex;
+    List<List<Integer>> coresByNode = List.of();
 
     boolean proxied;
     boolean etcdApi;
@@ -28,8 +26,6 @@ public final class ClusterOptions {
     @Nullable
     ClusterCredentials credentials;
 
-    Path dataParentDirectory = Path.of("/var/tmp");
-
     @Nullable
     Path logDirectory;
 
@@ -37,12 +33,6 @@ public final class ClusterOptions {
 
     public ClusterOptions(int nodeCount) {
         this.nodeCount = checkPositive("nodeCount", nodeCount);
-    }
-
-    /** Nodes are assigned to the zones z1, z2, ... in turn. The default is 3. */
-    public ClusterOptions setZoneCount(int count) {
-        zoneCount = checkPositive("zoneCount", count);
-        return this;
     }
 
     /** Per node. The default is 1. */
@@ -73,9 +63,9 @@ public final class ClusterOptions {
         return addServerArguments("--replacement-timeout", replacementTimeout.toMillis() + "ms");
     }
 
-    /** Pins each node, by its zero-based index, to a CPU list in taskset's syntax, such as "0-3". */
-    public ClusterOptions setCpuLists(IntFunction<String> cpuLists) {
-        cpuListByNodeIndex = cpuLists;
+    /** Pins each node, by its zero-based index. With an empty list, the default, no node is pinned. */
+    public ClusterOptions setCoresByNode(List<List<Integer>> cores) {
+        coresByNode = cores;
         return this;
     }
 
@@ -112,12 +102,6 @@ public final class ClusterOptions {
     /** With false, the cluster starts without {@code init}. */
     public ClusterOptions setInitialize(boolean enabled) {
         initialize = enabled;
-        return this;
-    }
-
-    /** Selects the disk. The default is /var/tmp, because /tmp is often a tmpfs on which syncs are free. */
-    public ClusterOptions setDataParentDirectory(Path directory) {
-        dataParentDirectory = directory;
         return this;
     }
 

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Node processes named n1, n2, ... on loopback. No process or file outlives {@link #close()} or this JVM. */
 public final class LocalCluster implements AutoCloseable {
     private static final int SEED_COUNT = 3;
+    private static final int ZONE_COUNT = 3;
     private static final int MAX_CONCURRENT_CREATIONS = 32;
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
@@ -51,7 +52,8 @@ public final class LocalCluster implements AutoCloseable {
         this.options = options;
         this.adminTls =
                 options.credentials == null ? null : options.credentials.loadClientTls(ClusterCredentials.ADMIN);
-        this.dataRoot = new TemporaryDirectory(options.dataParentDirectory);
+        // Not /tmp, which is often a tmpfs on which syncs are free.
+        this.dataRoot = new TemporaryDirectory(Path.of("/var/tmp"));
         this.runtimeRoot = new TemporaryDirectory(Path.of("/dev/shm"));
     }
 
@@ -91,6 +93,15 @@ public final class LocalCluster implements AutoCloseable {
         targets.parallelStream().forEach(LocalNode::kill);
         targets.forEach(LocalNode::deleteRuntimeDirectory);
         startNodes(targets);
+    }
+
+    /** Heals the network, resumes the paused nodes and starts the stopped ones. */
+    public void removeFaults() {
+        if (options.proxied) {
+            proxy.heal();
+        }
+        nodes.stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);
+        startNodes(nodes.stream().filter(node -> !node.isRunning()).toList());
     }
 
     /** Returns all nodes, also stopped ones, in order of creation. */
@@ -142,10 +153,6 @@ public final class LocalCluster implements AutoCloseable {
 
     public Admin getAdmin() {
         return getClient().getAdmin();
-    }
-
-    public boolean isProxied() {
-        return options.proxied;
     }
 
     public FaultProxy getProxy() {
@@ -200,13 +207,13 @@ public final class LocalCluster implements AutoCloseable {
         ClusterStatus status = waitForStatus(
                 "namespace " + namespace + " to serve",
                 request,
-                current -> current.getNamespacesCount() == 1 && isServing(current.getNamespaces(0)));
+                current -> current.getNamespacesCount() == 1 && Groups.isServing(current.getNamespaces(0)));
         return getNode(status.getNamespaces(0).getPrimary());
     }
 
     /** Waits until the catalog and every namespace have a serving primary. */
     public ClusterStatus waitUntilServing() {
-        return waitForStatus("all groups to serve", status -> listGroups(status).allMatch(LocalCluster::isServing));
+        return waitForStatus("all groups to serve", status -> holdsForAllGroups(status, Groups::isServing));
     }
 
     /** Waits until, in addition, every running node is known and every member of every group is normal. */
@@ -214,7 +221,7 @@ public final class LocalCluster implements AutoCloseable {
         return waitForStatus(
                 "all nodes to be alive and all members to be normal",
                 status -> nodes.stream().allMatch(node -> !node.isRunning() || isReachable(status, node))
-                        && listGroups(status).allMatch(LocalCluster::isHealthy));
+                        && holdsForAllGroups(status, Groups::isHealthy));
     }
 
     /** Polls the status until it satisfies the condition. A timeout's message lists the unhealthy groups. */
@@ -271,25 +278,15 @@ public final class LocalCluster implements AutoCloseable {
         nodes.stream()
                 .filter(node -> !isReachable(status, node))
                 .forEach(node -> problems.add("node " + node + " is not alive"));
-        listGroups(status)
-                .filter(group -> !isHealthy(group))
+        Groups.listGroups(status).stream()
+                .filter(group -> !Groups.isHealthy(group))
                 .limit(5)
                 .forEach(group -> problems.add(group.toString().replaceAll("\\s+", " ")));
         return String.join("\n", problems);
     }
 
-    private static Stream<NamespaceStatus> listGroups(ClusterStatus status) {
-        return Stream.concat(Stream.of(status.getCatalog()), status.getNamespacesList().stream());
-    }
-
-    private static boolean isServing(NamespaceStatus group) {
-        return group.getServing() && !group.getPrimary().isEmpty();
-    }
-
-    private static boolean isHealthy(NamespaceStatus group) {
-        return isServing(group)
-                && group.getMembersList().stream()
-                        .allMatch(member -> member.getStatus().equals("normal"));
+    private static boolean holdsForAllGroups(ClusterStatus status, Predicate<NamespaceStatus> condition) {
+        return status.hasCatalog() && Groups.listGroups(status).stream().allMatch(condition);
     }
 
     private static boolean isReachable(ClusterStatus status, LocalNode node) {
@@ -313,7 +310,7 @@ public final class LocalCluster implements AutoCloseable {
         LocalNode.Settings settings = new LocalNode.Settings(
                 name,
                 index,
-                "z" + (index % options.zoneCount + 1),
+                "z" + (index % ZONE_COUNT + 1),
                 directAddress,
                 advertisedAddress,
                 options.etcdApi ? "127.0.0.1:" + ports.allocatePort() : null,

@@ -276,8 +276,8 @@ public final class LocalNode {
     private List<String> buildCommand() {
         List<String> command = new ArrayList<>();
         List<String> jvmOptions = new ArrayList<>(List.of("-Xmx" + options.heapMegabytes + "m"));
-        if (options.cpuListByNodeIndex != null) {
-            command.addAll(List.of("taskset", "--cpu-list", options.cpuListByNodeIndex.apply(settings.index())));
+        if (!options.coresByNode.isEmpty()) {
+            command.addAll(ChildProcesses.buildPinningPrefix(options.coresByNode.get(settings.index())));
         } else {
             // Otherwise every node sizes its collector and compiler thread pools for the whole machine.
             int processorCount = options.eventLoopCount + 1;

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** The server processes of another coordination service, on the cores and disk that Viewstamp's nodes would use. */
 public final class PeerCluster implements Driver.Cluster {
@@ -57,10 +56,7 @@ public final class PeerCluster implements Driver.Cluster {
 
     public void launchMember(String name, String endpoint, int nodeIndex, ProcessBuilder builder) {
         List<String> command = new ArrayList<>(builder.command());
-        if (!getCores(nodeIndex).isEmpty()) {
-            String cores = getCores(nodeIndex).stream().map(String::valueOf).collect(Collectors.joining(","));
-            command.addAll(0, List.of("taskset", "--cpu-list", cores));
-        }
+        command.addAll(0, ChildProcesses.buildPinningPrefix(getCores(nodeIndex)));
         try {
             Path logFile = Files.createDirectories(layout.logDirectory()).resolve(name + ".log");
             builder.command(command).redirectErrorStream(true).redirectOutput(logFile.toFile());

@@ -48,16 +48,12 @@ public final class ViewstampDriver implements Driver {
     public static ClusterOptions createOptions(Layout layout) {
         List<List<Integer>> cores = layout.coresByNode();
         int coreCount = cores.isEmpty() ? 1 : cores.getFirst().size();
-        ClusterOptions options = new ClusterOptions(layout.nodeCount())
+        return new ClusterOptions(layout.nodeCount())
+                .setCoresByNode(cores)
                 .setEventLoopCount(ServerOptions.getDefaultEventLoopCount(coreCount))
                 .setHeapMegabytes(HEAP_MEGABYTES_PER_CORE * coreCount)
                 .setLogDirectory(layout.logDirectory())
                 .addJvmOptions(layout.jvmOptions().toArray(String[]::new));
-        if (!cores.isEmpty()) {
-            options.setCpuLists(
-                    node -> cores.get(node).stream().map(String::valueOf).collect(Collectors.joining(",")));
-        }
-        return options;
     }
 
     @Override

@@ -104,10 +104,7 @@ final class TestCluster implements AutoCloseable {
 
     /** Lifts all faults, and returns once every member of every group is normal, so that none has lost state. */
     void healCluster() {
-        getProxy().heal();
-        cluster.getNodes().stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);
-        cluster.startNodes(
-                cluster.getNodes().stream().filter(node -> !node.isRunning()).toList());
+        cluster.removeFaults();
         cluster.waitUntilHealthy();
         for (String namespace : NAMESPACES) {
             RecordingNamespace target = getNamespace("operator", namespace);

@@ -3,6 +3,7 @@ package io.viewstamp.testkit.scenario;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.testkit.cluster.Groups;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

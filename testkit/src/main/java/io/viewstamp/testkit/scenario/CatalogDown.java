@@ -4,6 +4,7 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.workload.Workload;
 import java.time.Duration;

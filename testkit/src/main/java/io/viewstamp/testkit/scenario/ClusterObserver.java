@@ -6,6 +6,7 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import java.time.Duration;

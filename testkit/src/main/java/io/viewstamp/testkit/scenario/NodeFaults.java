@@ -2,6 +2,7 @@ package io.viewstamp.testkit.scenario;
 
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;

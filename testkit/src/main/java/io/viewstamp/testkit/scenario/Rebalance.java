@@ -2,6 +2,7 @@ package io.viewstamp.testkit.scenario;
 
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.workload.Workload;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.load.WindowStatistics;
 import io.viewstamp.testkit.proxy.LinkFault;

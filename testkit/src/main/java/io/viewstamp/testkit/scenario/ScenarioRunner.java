@@ -75,9 +75,7 @@ final class ScenarioRunner {
         if (size == ScenarioSize.SMALL) {
             options.addJvmOptions(SMALL_JVM_OPTIONS.toArray(String[]::new));
         }
-        if (cores.isPinned()) {
-            options.setCpuLists(cores::formatNodeCores);
-        }
+        options.setCoresByNode(cores.coresByNode());
         if (outputDirectory != null) {
             options.setLogDirectory(outputDirectory);
         }
@@ -107,7 +105,8 @@ final class ScenarioRunner {
         } catch (RuntimeException e) {
             LOG.error("the scenario did not complete", e);
             run.checks.addFailure("the scenario did not complete: " + e);
-            removeFaults(run.cluster);
+            // The final reads need every group.
+            run.cluster.removeFaults();
         }
         long endNanos = System.nanoTime();
         LOG.info("stopping the load");
@@ -119,16 +118,6 @@ final class ScenarioRunner {
                 .addDecimal("measured_s", (endNanos - startNanos) / 1e9)
                 .addWindow(window)
                 .addField("lost_grant_count", window.getLostGrantCount());
-    }
-
-    /** Lets the final reads succeed after a scenario that ended early. */
-    private static void removeFaults(LocalCluster cluster) {
-        if (cluster.isProxied()) {
-            cluster.getProxy().heal();
-        }
-        cluster.getNodes().stream().filter(LocalNode::isPaused).forEach(LocalNode::resume);
-        cluster.startNodes(
-                cluster.getNodes().stream().filter(node -> !node.isRunning()).toList());
     }
 
     private long checkHistory(ScenarioRun run) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package io.viewstamp.testkit.scenario;
 
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.testkit.cluster.Groups;
 import java.util.List;
 import java.util.stream.Stream;
 

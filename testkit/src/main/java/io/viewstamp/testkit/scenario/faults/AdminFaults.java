@@ -5,7 +5,7 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.StatusRequest;
-import io.viewstamp.testkit.scenario.Groups;
+import io.viewstamp.testkit.cluster.Groups;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

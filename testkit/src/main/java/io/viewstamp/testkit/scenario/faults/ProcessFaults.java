@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Faults of node processes and their disks. A node has one fault of each of the two classes at a time; a later one
- * waits. A restart does not wait for the node to listen, so the next fault can hit it during start-up.
+ * waits. A restart does not wait for the node to listen, so the next fault can occur during its start-up.
  */
 final class ProcessFaults {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessFaults.class);

@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.cluster;
 
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.MemberStatus;
@@ -66,8 +66,12 @@ public final class Groups {
         return countMembersIn(group, nodes) > group.getMembersCount() / 2;
     }
 
+    static boolean isServing(NamespaceStatus group) {
+        return group.getServing() && !group.getPrimary().isEmpty();
+    }
+
     public static boolean isHealthy(NamespaceStatus group) {
-        return group.getServing()
+        return isServing(group)
                 && group.getMembersList().stream()
                         .allMatch(member -> member.getStatus().equals("normal"));
     }
