@@ -21,6 +21,9 @@ public final class GroupDirectory {
     private final String ownName;
     private final EntryStore store;
     private final Map<Long, GroupDescriptor> descriptors = new TreeMap<>();
+    /** Apart from the others, because they accumulate and would lengthen every scan. */
+    private final Map<Long, GroupDescriptor> deletedDescriptors = new HashMap<>();
+
     private final Map<Long, HintEntry> hints = new HashMap<>();
     private final Map<String, NavigableSet<Long>> groupIdsByNamespace = new HashMap<>();
     private final Set<Long> ownGroupIds = new TreeSet<>();
@@ -32,7 +35,8 @@ public final class GroupDirectory {
     }
 
     public @Nullable GroupDescriptor findDescriptor(long groupId) {
-        return descriptors.get(groupId);
+        GroupDescriptor group = descriptors.get(groupId);
+        return group != null ? group : deletedDescriptors.get(groupId);
     }
 
     public @Nullable GroupDescriptor findDescriptor(String namespace) {
@@ -42,7 +46,7 @@ public final class GroupDirectory {
 
     /** Returns the descriptors that are not deleted, ordered by group id. */
     public List<GroupDescriptor> getDescriptors() {
-        return descriptors.values().stream().filter(group -> !group.deleted()).toList();
+        return List.copyOf(descriptors.values());
     }
 
     /** Returns the groups whose descriptor names this node. */
@@ -91,8 +95,13 @@ public final class GroupDirectory {
     /** Indexes a descriptor that the store has accepted, and returns it. */
     public GroupDescriptor applyEntry(GroupEntry entry) {
         GroupDescriptor group = EntryRules.toDescriptor(entry);
-        unindexGroup(descriptors.put(group.groupId(), group));
-        indexGroup(group);
+        unindexGroup(descriptors.remove(group.groupId()));
+        if (group.deleted()) {
+            deletedDescriptors.put(group.groupId(), group);
+        } else {
+            descriptors.put(group.groupId(), group);
+            indexGroup(group);
+        }
         return group;
     }
 
@@ -104,7 +113,7 @@ public final class GroupDirectory {
     }
 
     private void indexGroup(@Nullable GroupDescriptor group) {
-        if (group == null || group.deleted()) {
+        if (group == null) {
             return;
         }
         loads.addGroup(group.members(), getPrimaryHint(group).node(), getStoredBytes(group.groupId()));
@@ -117,7 +126,7 @@ public final class GroupDirectory {
     }
 
     private void unindexGroup(@Nullable GroupDescriptor group) {
-        if (group == null || group.deleted()) {
+        if (group == null) {
             return;
         }
         loads.removeGroup(group.members(), getPrimaryHint(group).node(), getStoredBytes(group.groupId()));
