@@ -27,7 +27,7 @@ abstract class CallHandler<Q, R> {
     /** The client will send no more requests. */
     void onHalfClose() {}
 
-    /** The connection's buffer has room again. */
+    /** The connection's buffer is writable again. */
     void onReady() {}
 
     /** Runs once, when this side ends the call or the client cancels it. */

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** etcd's errors, whose codes and descriptions clients match exactly, and their relation to native failures. */
 final class EtcdErrors {
-    /** Carries the native message, which etcd's fixed descriptions have no room for. */
+    /** Carries the native message, which etcd's fixed descriptions cannot include. */
     static final Metadata.Key<byte[]> CAUSE_TRAILER =
             Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER);
 

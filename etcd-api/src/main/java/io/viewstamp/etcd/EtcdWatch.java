@@ -1,6 +1,5 @@
 package io.viewstamp.etcd;
 
-import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.StreamListener;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One watch of a {@link WatchHandler}. The native watch below it resumes by itself after a failover. */
 final class EtcdWatch implements StreamListener<WatchResponse> {
-    static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
     private static final int MAX_FRAGMENT_BYTES = 1024 * 1024;
     private static final int MAX_HELD_BYTES = 256 * 1024;
@@ -61,7 +59,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     /** Completes after the {@code created} response was sent. */
     CompletableFuture<Watch> open() {
         WatchRequest.Builder watch = WatchRequest.newBuilder()
-                .setKey(request.getKey().isEmpty() ? ZERO_BYTE : request.getKey())
+                .setKey(request.getKey().isEmpty() ? KeyCalls.ZERO_BYTE : request.getKey())
                 .setRangeEnd(request.getRangeEnd())
                 .setStartRevision(request.getStartRevision())
                 .setWithPrevious(request.getPrevKv())

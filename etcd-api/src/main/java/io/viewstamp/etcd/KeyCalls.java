@@ -20,7 +20,7 @@ final class KeyCalls {
     /** Bounds the memory of one Range call, whose response is a single message. */
     private static final long MAX_RANGE_BYTES = 64L * 1024 * 1024;
 
-    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+    static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
     private KeyCalls() {}
 

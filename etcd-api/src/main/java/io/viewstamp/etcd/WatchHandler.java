@@ -142,7 +142,7 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
 
     private @Nullable String findProblem(Etcd.WatchCreateRequest request) {
         ByteString end = request.getRangeEnd();
-        boolean isBounded = !end.isEmpty() && !end.equals(EtcdWatch.ZERO_BYTE);
+        boolean isBounded = !end.isEmpty() && !end.equals(KeyCalls.ZERO_BYTE);
         if (isBounded && ByteString.unsignedLexicographicalComparator().compare(request.getKey(), end) >= 0) {
             return "mvcc: watcher range is empty";
         }

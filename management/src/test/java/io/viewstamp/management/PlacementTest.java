@@ -23,7 +23,7 @@ class PlacementTest {
         cluster.runFor(ofSeconds(1));
         int replicaSpread = cluster.getSpread(Member::replicaCount);
         int primarySpread = cluster.getSpread(Member::primaryCount);
-        cluster.runUntilSettled(ofSeconds(30));
+        cluster.runUntilStable(ofSeconds(30));
         int moveCount = cluster.protocol.reconfigurationCount + cluster.protocol.transferCount;
         System.out.printf(
                 "%d zones, %d creators: replica spread %d, primary spread %d, %d moves%n",
@@ -39,7 +39,7 @@ class PlacementTest {
     void growthAndDrainEndBalanced() {
         TestCluster cluster = TestCluster.create(1, 30, 300);
         cluster.addNodes(30);
-        reportSettling("growth", cluster, cluster.runUntilSettled(Duration.ofMinutes(2)));
+        printBalance("growth", cluster, cluster.runUntilStable(Duration.ofMinutes(2)));
         assertBalanced(cluster);
         assertThat(cluster.protocol.reconfigurationCount)
                 .as("510 moves give every node 17 replicas")
@@ -47,7 +47,7 @@ class PlacementTest {
 
         IntStream.range(10, 20)
                 .forEach(index -> cluster.getNode(0).manager.setNodeIntent("n" + index, NodeIntent.DRAINING));
-        reportSettling("drain", cluster, cluster.runUntilSettled(Duration.ofMinutes(2)));
+        printBalance("drain", cluster, cluster.runUntilStable(Duration.ofMinutes(2)));
         assertBalanced(cluster);
         IntStream.range(10, 20)
                 .forEach(index -> assertThat(cluster.getNode(index).replicas).isEmpty());
@@ -65,7 +65,7 @@ class PlacementTest {
         node.kill();
         cluster.runFor(TestNode.REPLACEMENT_TIMEOUT);
         assertThat(cluster.protocol.reconfigurationCount).isZero();
-        cluster.runUntilSettled(ofSeconds(20));
+        cluster.runUntilStable(ofSeconds(20));
         assertThat(cluster.protocol.reconfigurationCount).isEqualTo(node.replicas.size());
         assertThat(cluster.protocol.getDescriptors())
                 .noneMatch(group -> group.members().contains(node.name));
@@ -74,7 +74,7 @@ class PlacementTest {
         cluster.runFor(ofSeconds(30));
         assertThat(node.replicas).isEmpty();
         node.manager.setBalancerPaused(false);
-        cluster.runUntilSettled(ofSeconds(90));
+        cluster.runUntilStable(ofSeconds(90));
         assertBalanced(cluster);
     }
 
@@ -104,7 +104,7 @@ class PlacementTest {
         cluster.getNode(5).kill();
         cluster.runFor(ofSeconds(7));
         cluster.getNode(5).start();
-        cluster.runUntilSettled(ofSeconds(40));
+        cluster.runUntilStable(ofSeconds(40));
         assertThat(cluster.protocol.reconfigurationCount).isZero();
         assertBalanced(cluster);
     }
@@ -142,7 +142,7 @@ class PlacementTest {
                 .replicas
                 .keySet()
                 .forEach(groupId -> cluster.protocol.groups.get(groupId).storedBytes = 1L << 30);
-        cluster.runUntilSettled(Duration.ofMinutes(2));
+        cluster.runUntilStable(Duration.ofMinutes(2));
         IntSummaryStatistics gibibytes = cluster.summarizeMembers(member -> (int) (member.storedBytes() >> 30));
         System.out.printf("GiB per node %s; replicas %s%n", gibibytes, cluster.summarizeMembers(Member::replicaCount));
         // A large replica weighs 5 and the mean node 26, so a node keeps 6 of them at most.
@@ -156,7 +156,7 @@ class PlacementTest {
         cluster.zoneCount = 1;
         cluster.populate(4, 4).zoneCount = 3;
         cluster.addNodes(2);
-        cluster.runUntilSettled(ofSeconds(60));
+        cluster.runUntilStable(ofSeconds(60));
         assertZonesSpread(cluster);
     }
 
@@ -223,9 +223,9 @@ class PlacementTest {
         }
     }
 
-    private static void reportSettling(String phase, TestCluster cluster, Duration duration) {
+    private static void printBalance(String phase, TestCluster cluster, Duration duration) {
         System.out.printf(
-                "%s: settled after %d s; %d reconfigurations and %d transfers so far; replicas %s; primaries %s%n",
+                "%s: stable after %d s; %d reconfigurations and %d transfers so far; replicas %s; primaries %s%n",
                 phase,
                 duration.toSeconds(),
                 cluster.protocol.reconfigurationCount,

@@ -130,12 +130,12 @@ final class TestCluster {
     }
 
     /** Runs until no group has changed for 20 s, and returns the time of the last change. */
-    Duration runUntilSettled(Duration timeout) {
+    Duration runUntilStable(Duration timeout) {
         long startNanos = nowNanos;
-        long quietNanos = Duration.ofSeconds(20).toNanos();
+        long stableNanos = Duration.ofSeconds(20).toNanos();
         runUntil(
-                timeout.plusNanos(quietNanos),
-                () -> nowNanos - Math.max(startNanos, protocol.lastChangeNanos) >= quietNanos);
+                timeout.plusNanos(stableNanos),
+                () -> nowNanos - Math.max(startNanos, protocol.lastChangeNanos) >= stableNanos);
         return Duration.ofNanos(Math.max(0, protocol.lastChangeNanos - startNanos));
     }
 

@@ -30,7 +30,7 @@ final class NodeQueries {
         return node == null || liveness.findResult() != null;
     }
 
-    /** Returns null while the node starts, its storage is closed, or an event loop is stuck. */
+    /** Returns null while the node starts, its storage is closed, or an event loop is stalled. */
     @Nullable
     NodeHealth findHealth() {
         return health.findResult();

@@ -82,7 +82,7 @@ final class Router {
                 SERVICE_UNAVAILABLE,
                 Html.renderMessagePage(
                         "Node " + options.nodeName() + " is unavailable",
-                        "It is starting, its storage has failed, or an event loop is stuck. Read its log, and check"
+                        "It is starting, its storage has failed, or an event loop is stalled. Read its log, and check"
                                 + " that its disk is writable and has free space. Any other node shows the cluster."));
     }
 }

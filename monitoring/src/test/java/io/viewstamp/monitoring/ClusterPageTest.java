@@ -19,22 +19,22 @@ class ClusterPageTest {
 
     @Test
     void everyFieldStaysText() {
-        String hostile = "'\"><img src=x onerror=alert(1)>{}";
+        String markup = "'\"><img src=x onerror=alert(1)>{}";
         ClusterStatus status = ClusterStatus.newBuilder()
-                .setReportingNode(hostile)
-                .setCatalog(createGroup("_catalog", hostile, "normal"))
+                .setReportingNode(markup)
+                .setCatalog(createGroup("_catalog", markup, "normal"))
                 .addNodes(NodeStatus.newBuilder()
-                        .setName(hostile)
-                        .setAddress(hostile)
-                        .setZone(hostile)
+                        .setName(markup)
+                        .setAddress(markup)
+                        .setZone(markup)
                         .setState("dead"))
-                .addNamespaces(createGroup(hostile, hostile, hostile)
+                .addNamespaces(createGroup(markup, markup, markup)
                         .setServing(false)
-                        .setWaitingFor(hostile)
-                        .setRemedy(hostile))
+                        .setWaitingFor(markup)
+                        .setRemedy(markup))
                 .build();
 
-        assertThat(ClusterPage.renderPage(status, List.of(hostile)))
+        assertThat(ClusterPage.renderPage(status, List.of(markup)))
                 .contains("Zone &#39;&#34;&#62;&#60;img src=x onerror=alert(1)&#62;{}")
                 .doesNotContain("<img", "'\"");
     }

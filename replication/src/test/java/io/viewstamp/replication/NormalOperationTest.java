@@ -17,7 +17,7 @@ class NormalOperationTest extends ScriptedGroupTest {
         assertThat(group.committed).isEmpty();
 
         b.diskStalled = false;
-        group.settle();
+        group.runUntilIdle();
         assertThat(group.committed).containsExactly("w");
     }
 
@@ -29,7 +29,7 @@ class NormalOperationTest extends ScriptedGroupTest {
         assertThat(group.committed).isEmpty();
 
         c.diskStalled = false;
-        group.settle();
+        group.runUntilIdle();
         assertThat(group.committed).containsExactly("w");
     }
 
@@ -37,7 +37,7 @@ class NormalOperationTest extends ScriptedGroupTest {
     void confirmsAReadOnlyWithARoundThatBeganAfterIt() {
         group.holdRule = packet -> packet.is(ConfirmViewOk.class);
         var first = group.startRead(a);
-        group.settle();
+        group.runUntilIdle();
         group.holdRule = _ -> false;
         group.isolate("A");
         var second = group.startRead(a);
@@ -51,7 +51,7 @@ class NormalOperationTest extends ScriptedGroupTest {
     void asksOneBackupForAReadAndAnotherOnceThatOneIsSilent() {
         group.holdRule = packet -> packet.is(Message.ConfirmView.class);
         var first = group.startRead(a);
-        group.settle();
+        group.runUntilIdle();
         assertThat(group.held).hasSize(1);
         String silentBackup = group.held.getFirst().to();
         group.holdRule = packet -> packet.to().equals(silentBackup);
@@ -59,7 +59,7 @@ class NormalOperationTest extends ScriptedGroupTest {
         assertThat(first).isTrue();
 
         var second = group.startRead(a);
-        group.settle();
+        group.runUntilIdle();
         assertThat(second).isTrue();
     }
 
@@ -71,7 +71,7 @@ class NormalOperationTest extends ScriptedGroupTest {
         a.paused = false;
         var read = group.startRead(a);
         // Without a tick first, nothing but the answer to this round can tell A of the later view.
-        group.settle();
+        group.runUntilIdle();
         group.run(1_000);
 
         assertThat(read).isFalse();

@@ -86,14 +86,14 @@ class RandomScheduleTest {
             group.getRunningNodes().forEach(node -> node.replica.tick());
             for (int step = random.nextInt(40); step > 0; step--) {
                 movePacket();
-                TestNode node = group.getNode(pick(NODE_NAMES));
+                TestNode node = group.getNode(chooseElement(NODE_NAMES));
                 if (node.isRunning()) {
                     runNodeStep(node);
                 }
             }
             recordProgress();
             if (random.nextInt(100) < faultPercent) {
-                injectFault(group.getNode(pick(NODE_NAMES)));
+                injectFault(group.getNode(chooseElement(NODE_NAMES)));
             }
         }
 
@@ -103,11 +103,11 @@ class RandomScheduleTest {
             }
             for (int count = 1 + group.inFlight.size() / 16; count > 0 && !group.inFlight.isEmpty(); count--) {
                 TestGroup.Packet packet = group.inFlight.remove(random.nextInt(Math.min(4, group.inFlight.size())));
-                int fate = random.nextInt(100);
-                if (fate < 4) {
+                int percentile = random.nextInt(100);
+                if (percentile < 4) {
                     group.held.add(packet);
                 }
-                if (fate >= 2 && fate < 98) {
+                if (percentile >= 2 && percentile < 98) {
                     group.deliver(packet);
                 }
             }
@@ -164,7 +164,7 @@ class RandomScheduleTest {
                 case 2 -> node.paused = node.replica != null;
                 case 3 -> node.diskStalled = true;
                 case 4 -> group.isolate(node.name);
-                case 5 -> group.cutLinks.add(node.name + ">" + pick(NODE_NAMES));
+                case 5 -> group.cutLinks.add(node.name + ">" + chooseElement(NODE_NAMES));
                 case 6 ->
                     group.nodes.values().stream()
                             .filter(_ -> random.nextInt(3) > 0)
@@ -178,7 +178,7 @@ class RandomScheduleTest {
                     }
                 }
                 case 11, 12, 13 -> changeMembers(node);
-                case 14, 15 -> announce(node, pick(configurations));
+                case 14, 15 -> announce(node, chooseElement(configurations));
                 default -> liftFaults();
             }
         }
@@ -190,9 +190,9 @@ class RandomScheduleTest {
             lossEpochs.put(node.name, configurations.getLast().epoch());
             List<TestNode.Disk> copies = diskCopies.getOrDefault(node.name, List.of());
             if (!copies.isEmpty() && random.nextBoolean()) {
-                node.restart(pick(copies), random.nextBoolean() ? Condition.UNVERIFIED : Condition.STALE);
+                node.restart(chooseElement(copies), random.nextBoolean() ? Condition.UNVERIFIED : Condition.STALE);
             } else if (random.nextBoolean()) {
-                node.wipe(pick(configurations));
+                node.wipe(chooseElement(configurations));
             } else {
                 node.restart(node.durableDisk, Condition.CORRUPT);
             }
@@ -239,7 +239,7 @@ class RandomScheduleTest {
             }
         }
 
-        private <T> T pick(List<T> values) {
+        private <T> T chooseElement(List<T> values) {
             return values.get(random.nextInt(values.size()));
         }
     }

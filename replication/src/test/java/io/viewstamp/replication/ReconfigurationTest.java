@@ -128,7 +128,7 @@ class ReconfigurationTest extends ScriptedGroupTest {
                 && (packet.envelope().epoch() > 0
                         || (packet.from().equals("C") && packet.envelope().incarnation() > 0));
         c.reboot();
-        group.settle();
+        group.runUntilIdle();
         group.reconfigure("A", "B", "C", "D", "E");
         group.dropRule = packet -> packet.to().equals("B") || packet.to().equals("E");
         group.commit("w");

@@ -158,7 +158,7 @@ class RecoveryTest extends ScriptedGroupTest {
         group.heal();
         group.isolate("C");
         a.restart();
-        group.settle();
+        group.runUntilIdle();
         group.heal();
         group.run(1_000);
         group.dropRule = packet -> packet.to().equals("A");
@@ -187,7 +187,7 @@ class RecoveryTest extends ScriptedGroupTest {
         group.submit(a, "w");
         group.dropRule = packet -> packet.is(Message.Prepare.class);
         c.wipe(group.initial);
-        group.settle();
+        group.runUntilIdle();
         a.diskStalled = false;
         group.run(200);
 

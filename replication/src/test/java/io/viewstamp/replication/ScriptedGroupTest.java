@@ -24,6 +24,6 @@ abstract class ScriptedGroupTest {
         group.getNode(node)
                 .replica
                 .onMessage(sender, new Envelope(0, view, ReplicaContext.NO_INCARNATION, new Message.StartViewChange()));
-        group.settle();
+        group.runUntilIdle();
     }
 }

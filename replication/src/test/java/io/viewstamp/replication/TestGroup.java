@@ -54,7 +54,7 @@ final class TestGroup {
         for (String member : members) {
             getNode(member).replica = ViewstampedReplica.startInitial(getNode(member), initial);
         }
-        settle();
+        runUntilIdle();
     }
 
     TestNode getNode(String name) {
@@ -104,7 +104,7 @@ final class TestGroup {
     void deliverHeld() {
         List.copyOf(held).forEach(this::deliver);
         held.clear();
-        settle();
+        runUntilIdle();
     }
 
     List<TestNode> getRunningNodes() {
@@ -112,7 +112,7 @@ final class TestGroup {
     }
 
     /** Delivers messages and completes disk work until nothing is left. No time passes. */
-    void settle() {
+    void runUntilIdle() {
         for (int round = 0; round < 10_000; round++) {
             List<Packet> packets = List.copyOf(inFlight);
             inFlight.clear();
@@ -133,7 +133,7 @@ final class TestGroup {
         for (long end = nowMillis + millis; nowMillis < end; ) {
             nowMillis += TICK_MILLIS;
             getRunningNodes().forEach(node -> node.replica.tick());
-            settle();
+            runUntilIdle();
         }
     }
 
@@ -159,7 +159,7 @@ final class TestGroup {
 
     void submit(TestNode node, String command) {
         assertThat(node.replica.submit(command.getBytes(UTF_8))).isPositive();
-        settle();
+        runUntilIdle();
     }
 
     void commit(String command) {

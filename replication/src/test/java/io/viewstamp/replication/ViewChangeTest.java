@@ -59,7 +59,7 @@ class ViewChangeTest extends ScriptedGroupTest {
         assertThat(group.held).isEmpty();
 
         c.diskStalled = false;
-        group.settle();
+        group.runUntilIdle();
         assertThat(group.held).anyMatch(packet -> packet.is(DoViewChange.class));
     }
 
@@ -69,14 +69,14 @@ class ViewChangeTest extends ScriptedGroupTest {
         a.diskStalled = true;
         group.submit(a, "unsynced");
         a.restart();
-        group.settle();
+        group.runUntilIdle();
 
         assertThat(b.serving).isTrue();
         group.assertConverges("unsynced");
     }
 
     @Test
-    void memberAloneInALaterViewPullsTheOthersIn() {
+    void memberAloneInALaterViewRaisesTheViewOfTheOthers() {
         group.dropRule = packet -> packet.from().equals("B");
         raiseView(b, "C", 1);
         group.commit("w");
@@ -111,7 +111,7 @@ class ViewChangeTest extends ScriptedGroupTest {
     }
 
     @Test
-    void detectsAStuckReplicaOnALiveNode() {
+    void detectsAStalledReplicaOnALiveNode() {
         group.dropRule = packet -> packet.from().equals("A");
         b.replica.probePrimary();
         group.run(4_000);
@@ -142,7 +142,7 @@ class ViewChangeTest extends ScriptedGroupTest {
     @Test
     void transfersThePrimaryWithoutATimeout() {
         assertThat(a.replica.transferPrimary("C")).isTrue();
-        group.settle();
+        group.runUntilIdle();
         assertThat(c.serving).isTrue();
     }
 

@@ -38,7 +38,7 @@ public final class NodeSecurity implements AutoCloseable {
     private final Set<TlsAuthenticator> connections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService checkExecutor;
 
-    /** Keeps signatures off the event loops, where a wave of new clients would delay replication. */
+    /** Keeps signatures off the event loops, where a burst of new clients would delay replication. */
     private final ExecutorService handshakeExecutor;
 
     private volatile Verifier verifier;

@@ -49,7 +49,7 @@ class ClientProtocolTest {
     }
 
     @Test
-    void silentConnectionsDoNotKeepAClientOut() throws IOException {
+    void silentConnectionsDoNotBlockAClient() throws IOException {
         int port = getPort();
         List<WireConnection> silent = new ArrayList<>();
         try {
@@ -125,7 +125,7 @@ class ClientProtocolTest {
     @Test
     void malformedInputClosesOnlyItsOwnConnection() throws IOException {
         int port = getPort();
-        try (WireConnection bystander = WireConnection.openClient(port);
+        try (WireConnection healthy = WireConnection.openClient(port);
                 WireConnection http = WireConnection.open(port);
                 WireConnection badHello = WireConnection.open(port);
                 WireConnection badRequest = WireConnection.openClient(port);
@@ -146,7 +146,7 @@ class ClientProtocolTest {
             for (WireConnection connection : List.of(http, badHello, badRequest, badPeer)) {
                 assertThat(connection.isClosedByRemote()).isTrue();
             }
-            assertThat(bystander.call(createPing()).hasPing()).isTrue();
+            assertThat(healthy.call(createPing()).hasPing()).isTrue();
         }
     }
 

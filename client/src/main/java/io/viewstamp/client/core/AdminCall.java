@@ -31,7 +31,7 @@ public final class AdminCall extends AnyNodeCall {
 
     @Override
     Request.Builder createRequest(long nowNanos) {
-        // The node gives up first, so that its answer, which names the cause, arrives before the deadline.
+        // The node times out first, so that its answer, which names the cause, arrives before the deadline.
         long remainingMillis = (deadlineNanos - nowNanos) / MILLISECOND_NANOS;
         long timeoutMillis = remainingMillis - Math.min(remainingMillis / 10, 500);
         request.setTimeoutMillis((int) Math.max(1, Math.min(timeoutMillis, Integer.MAX_VALUE)));

@@ -108,7 +108,7 @@ final class BalancePlanner {
         return deviation < Math.min(MAX_TOLERATED_DEVIATION, mean / 4);
     }
 
-    /** A node that is heavy with bytes must give up large replicas; otherwise it ends with only those. */
+    /** A node with too many bytes must release large replicas; otherwise it ends with only those. */
     private boolean skewsReplicaCounts(LedGroup group, String source, String destination) {
         int replicaCount = cluster.getLoad(source).getReplicaCount();
         return replicaCount <= cluster.getLoad(destination).getReplicaCount()

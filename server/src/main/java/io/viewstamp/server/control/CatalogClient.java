@@ -49,7 +49,7 @@ final class CatalogClient {
                 : resolve(name);
     }
 
-    /** Gives up in time for the caller to answer from gossip. */
+    /** Times out early enough for the caller to answer from gossip. */
     CompletableFuture<NamespaceList> listNamespaces(AdminRequest request, long deadlineNanos) {
         long timeoutMillis =
                 Math.min(context.scheduler().getRemainingMillis(deadlineNanos) / 2, CONTACT_TIMEOUT_MILLIS);
@@ -117,7 +117,7 @@ final class CatalogClient {
 
         private CompletableFuture<Reply> sendRequest(String node) {
             long remainingMillis = context.scheduler().getRemainingMillis(deadlineNanos);
-            // The primary gives up earlier, so that its reason arrives before this node's deadline.
+            // The primary has a shorter timeout, so that its reason arrives before this node's deadline.
             long primaryTimeoutMillis = remainingMillis - Math.min(remainingMillis / 10, 250);
             Call.Builder call = Call.newBuilder()
                     .setCatalogRequest(CatalogRequest.newBuilder()

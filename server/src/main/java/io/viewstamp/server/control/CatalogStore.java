@@ -133,7 +133,7 @@ final class CatalogStore {
         return scanPrefix(NAMESPACE_PREFIX, keyValue -> consumer.accept(parseEntry(keyValue)));
     }
 
-    /** Repeats the announcements that an earlier primary may have taken down with it. */
+    /** Repeats the announcements that an earlier primary may not have sent. */
     CompletableFuture<Empty> announceDeletions() {
         return scanPrefix(
                 DELETED_GROUP_PREFIX,

@@ -100,7 +100,7 @@ final class NamespaceLifecycle {
                 return store.update(started, update);
             }
             long startRevision = record.getSealedRevision() + 1;
-            // A lost catalog took the sealed revisions with it.
+            // A rebuilt catalog lacks the sealed revisions.
             return commitActive(started, store.isRebuilt() ? computeStartRevision(started, 0) : startRevision, 0);
         });
     }
@@ -142,7 +142,7 @@ final class NamespaceLifecycle {
         update.setDeletionGroupId(record.getActive().getGroupId())
                 .getActiveBuilder()
                 .setDeleting(true);
-        // A deletion that cannot seal is not recorded, so it cannot take effect long after its caller gave up.
+        // A deletion that cannot seal is not recorded, so it cannot take effect long after its caller's timeout.
         CompletableFuture<String> primary = createClient(entry)
                 .confirmPrimary(context.scheduler().limitDeadline(deadlineNanos, GROUP_TIMEOUT_MILLIS));
         return Futures.explainFailure(

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A control connection to a peer that the test plays. */
+/** A control connection to a mock peer. */
 class PeerLinkTest {
     private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     private NettyRuntime runtime;

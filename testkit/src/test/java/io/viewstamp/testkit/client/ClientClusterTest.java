@@ -24,6 +24,7 @@ import io.viewstamp.client.Watch;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.Polling;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -35,7 +36,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class ClientClusterTest {
     private static final Duration TTL = Duration.ofSeconds(20);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private static LocalCluster cluster;
 
@@ -70,14 +71,8 @@ class ClientClusterTest {
         client.close();
     }
 
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        while (!condition.getAsBoolean()) {
-            Thread.sleep(5);
-        }
-    }
-
     @Test
-    void keysSupportConditionsPastRevisionsAndCaching() throws InterruptedException {
+    void keysSupportConditionsPastRevisionsAndCaching() {
         try (PrefixCache cache = namespace.openCache("keys/")) {
             long first = namespace.put("keys/a", "1");
             assertThat(namespace.compareAndSet("keys/a", "2", 0).current())
@@ -95,7 +90,7 @@ class ClientClusterTest {
                     .containsExactly("2");
             namespace.put("keys/b", "3");
             long deleted = namespace.delete("keys/a").revision();
-            waitUntil(() -> cache.getRevision() >= deleted);
+            Polling.waitUntil("the cache to catch up", TIMEOUT, () -> cache.getRevision() >= deleted);
             assertThat(cache.getSnapshot().entries())
                     .isEqualTo(namespace.list("keys/").entries())
                     .hasSize(1);
@@ -119,7 +114,7 @@ class ClientClusterTest {
     }
 
     @Test
-    void shardsMoveWithoutOverlap() throws InterruptedException {
+    void shardsMoveWithoutOverlap() {
         Set<Integer> runningShards = ConcurrentHashMap.newKeySet();
         List<Integer> overlaps = new CopyOnWriteArrayList<>();
         ShardListener listener = new ShardListener() {
@@ -136,30 +131,36 @@ class ClientClusterTest {
             }
         };
         ShardMembership first = namespace.openSession(TTL).joinShardSet("shards", 100, "first", listener);
-        waitUntil(() -> runningShards.size() == 100);
+        Polling.waitUntil("all shards to start", TIMEOUT, () -> runningShards.size() == 100);
         ShardMembership second = namespace.openSession(TTL).joinShardSet("shards", 100, "second", listener);
-        waitUntil(() -> second.getOwnedShards().size() == 50);
+        Polling.waitUntil(
+                "half of the shards to move",
+                TIMEOUT,
+                () -> second.getOwnedShards().size() == 50);
         first.leave();
-        waitUntil(() -> second.getOwnedShards().size() == 100 && runningShards.size() == 100);
+        Polling.waitUntil(
+                "all shards to move",
+                TIMEOUT,
+                () -> second.getOwnedShards().size() == 100 && runningShards.size() == 100);
         assertThat(overlaps).isEmpty();
     }
 
     @Test
-    void killedPrimaryIsInvisible() throws InterruptedException {
+    void killedPrimaryIsInvisible() {
         LocalNode primary = writeThroughFault("killed", LocalNode::kill);
         primary.start();
         cluster.waitUntilHealthy();
     }
 
     @Test
-    void pausedPrimaryIsInvisible() throws InterruptedException {
+    void pausedPrimaryIsInvisible() {
         LocalNode primary = writeThroughFault("paused", LocalNode::pause);
         primary.resume();
         cluster.waitUntilHealthy();
     }
 
     /** Expects each pipelined write once and in order, in the store and in a watch, and an unbroken leadership. */
-    private LocalNode writeThroughFault(String key, Consumer<LocalNode> fault) throws InterruptedException {
+    private LocalNode writeThroughFault(String key, Consumer<LocalNode> fault) {
         int writeCount = 2000;
         LocalNode primary = cluster.findPrimary("default");
         Leadership leadership = namespace.openSession(TTL).campaign(key, "worker");
@@ -179,7 +180,7 @@ class ClientClusterTest {
                 .isSorted()
                 .doesNotHaveDuplicates();
         assertThat(namespace.get(key)).map(Entry::version).contains((long) writeCount);
-        waitUntil(() -> watchedValues.size() >= writeCount);
+        Polling.waitUntil("all events", TIMEOUT, () -> watchedValues.size() >= writeCount);
         assertThat(watchedValues).isEqualTo(values);
         assertThat(leadership.isLeader()).isTrue();
         return primary;

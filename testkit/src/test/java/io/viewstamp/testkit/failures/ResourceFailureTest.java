@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Faulty disks, connection storms and large data on three node processes. */
+/** Faulty disks, mass reconnects and large data on three node processes. */
 @Timeout(180)
 class ResourceFailureTest {
     private static final Duration TTL = Duration.ofSeconds(8);

@@ -120,7 +120,7 @@ class MonitoringTest {
     }
 
     @Test
-    void namespacePageShowsHostileNamesAsText() throws Exception {
+    void namespacePageEscapesMarkupInNames() throws Exception {
         CountDownLatch acquired = new CountDownLatch(2);
         try (Session session = cluster.getClient().getNamespace("default").openSession(Duration.ofSeconds(30))) {
             session.joinShardSet("'><img src=x>&{}", 2, "<script>alert(1)</script>\u001b", new ShardListener() {

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The test plays both the node "b" and the parties that connect to it. */
+/** The test acts as both the node "b" and the parties that connect to it. */
 @Timeout(60)
 class FaultProxyTest {
     private static final int SILENCE_MILLIS = 200;

@@ -21,6 +21,7 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.PeerHello;
@@ -276,8 +277,9 @@ class AccessControlTest {
                         .status())
                 .isZero();
         try (ViewstampClient client = createBuilder().build();
-                RawConnection raw = new RawConnection(
-                        new Socket(InetAddress.getLoopbackAddress(), RawConnection.parsePort(node.getAddress())));
+                RawConnection raw = new RawConnection(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        HostAndPort.parse(node.getAddress()).port()));
                 EtcdCaller etcd = new EtcdCaller(node.getEtcdAddress(), null, null, WRITER_TOKEN)) {
             assertFailure(() -> client.getAdmin().getStatus(), FailureCode.UNAUTHENTICATED, "requires TLS");
             assertThat(raw.sendHello(Hello.newBuilder().setAccessToken(WRITER_TOKEN))
@@ -535,10 +537,12 @@ class AccessControlTest {
     @Test
     void connectionWithoutACredentialIsClosed() throws Exception {
         for (RawConnection silent : List.of(
-                new RawConnection(
-                        new Socket(InetAddress.getLoopbackAddress(), RawConnection.parsePort(node.getAddress()))),
                 new RawConnection(new Socket(
-                        InetAddress.getLoopbackAddress(), RawConnection.parsePort(node.getEtcdAddress()))))) {
+                        InetAddress.getLoopbackAddress(),
+                        HostAndPort.parse(node.getAddress()).port())),
+                new RawConnection(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        HostAndPort.parse(node.getEtcdAddress()).port())))) {
             try (silent) {
                 assertClosed(silent::readFrame);
             }

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.viewstamp.cli.security.Credential;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +35,8 @@ final class EtcdCaller implements AutoCloseable {
 
     /** {@code caFile} is null for no TLS, and {@code files} is null for no certificate. */
     EtcdCaller(String address, Path caFile, TlsFiles files, String token) throws IOException {
-        NettyChannelBuilder builder = NettyChannelBuilder.forAddress("127.0.0.1", RawConnection.parsePort(address));
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(
+                "127.0.0.1", HostAndPort.parse(address).port());
         if (caFile == null) {
             builder.usePlaintext();
         } else {

@@ -2,6 +2,7 @@ package io.viewstamp.testkit.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.TlsFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +18,9 @@ public record HttpCaller(String address, TlsFiles files, String authorization) {
     public Answer getPath(String path) {
         try (Socket socket = FixedKeyManager.createContext(files)
                 .getSocketFactory()
-                .createSocket(InetAddress.getLoopbackAddress(), RawConnection.parsePort(address))) {
+                .createSocket(
+                        InetAddress.getLoopbackAddress(),
+                        HostAndPort.parse(address).port())) {
             return sendRequest(socket, path);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -27,7 +30,8 @@ public record HttpCaller(String address, TlsFiles files, String authorization) {
     }
 
     Answer getPathWithoutTls(String path) throws IOException {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), RawConnection.parsePort(address))) {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), HostAndPort.parse(address).port())) {
             return sendRequest(socket, path);
         }
     }

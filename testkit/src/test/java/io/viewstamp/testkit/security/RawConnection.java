@@ -3,6 +3,7 @@ package io.viewstamp.testkit.security;
 import com.google.protobuf.MessageLite;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -26,12 +27,10 @@ final class RawConnection implements AutoCloseable {
     }
 
     static RawConnection connect(String address, SSLContext context) throws IOException {
-        return new RawConnection(
-                context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), parsePort(address)));
-    }
-
-    static int parsePort(String address) {
-        return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+        return new RawConnection(context.getSocketFactory()
+                .createSocket(
+                        InetAddress.getLoopbackAddress(),
+                        HostAndPort.parse(address).port()));
     }
 
     HelloReply sendHello(Hello.Builder hello) throws IOException {
