@@ -1,11 +1,16 @@
 package io.viewstamp.testkit.zookeeper;
 
+import io.viewstamp.protocol.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.AsyncCallback.DataCallback;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.FourLetterWordMain;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.proto.GetDataRequest;
 import org.apache.zookeeper.proto.GetDataResponse;
 import org.apache.zookeeper.proto.ReplyHeader;
@@ -34,15 +39,35 @@ final class ZooKeeperConnection extends ZooKeeper {
         }
     }
 
-    /** Pipelines {@code sync} and {@code getData}; without the former, a read may be stale. Fills {@code reply}. */
+    static boolean isLeader(String endpoint) {
+        HostAndPort server = HostAndPort.parse(endpoint);
+        try {
+            return FourLetterWordMain.send4LetterWord(server.host(), server.port(), "srvr")
+                    .contains("Mode: leader");
+        } catch (IOException | X509Exception.SSLContextException e) {
+            throw new IllegalStateException("cannot read the role of endpoint=" + endpoint, e);
+        }
+    }
+
+    /**
+     * Pipelines {@code sync} and {@code getData}, and fills {@code reply}. The read is linearizable only on a follower:
+     * the leader answers its own clients' {@code sync} without waiting for the commits that it has yet to apply.
+     */
     void readLatest(String path, ReplyHeader reply, DataCallback callback) {
-        sync(path, (_, _, _) -> {}, null);
+        AtomicInteger syncCode = new AtomicInteger();
+        sync(path, (code, _, _) -> syncCode.set(code), null);
+        DataCallback afterSync = (code, _, context, data, stat) -> callback.processResult(
+                syncCode.get() == KeeperException.Code.OK.intValue() ? code : syncCode.get(),
+                path,
+                context,
+                data,
+                stat);
         cnxn.queuePacket(
                 new RequestHeader(0, ZooDefs.OpCode.getData),
                 reply,
                 new GetDataRequest(path, false),
                 new GetDataResponse(),
-                callback,
+                afterSync,
                 path,
                 path,
                 null,

@@ -40,7 +40,7 @@ public final class ZooKeeperDriver implements Driver {
             "-Dzookeeper.nio.numSelectorThreads=2",
             "-Dzookeeper.globalOutstandingLimit=20000");
 
-    /** Spreads the namespaces of all workers evenly over the servers. */
+    /** Spreads the namespaces of all workers evenly over the followers. */
     private static final AtomicInteger NEXT_ENDPOINT = new AtomicInteger();
 
     @Override
@@ -99,7 +99,13 @@ public final class ZooKeeperDriver implements Driver {
     @Override
     public DriverClient openClient(
             List<String> endpoints, Map<String, String> addressTranslations, EventLoop loop, Duration timeout) {
-        return new Client(endpoints, loop, new HashMap<>());
+        List<String> followers = endpoints.stream()
+                .filter(endpoint -> !ZooKeeperConnection.isLeader(endpoint))
+                .toList();
+        if (followers.isEmpty()) {
+            throw new IllegalArgumentException("endpoints=" + endpoints + " must include a follower");
+        }
+        return new Client(followers, loop, new HashMap<>());
     }
 
     private record Client(List<String> endpoints, EventLoop loop, Map<String, ZooKeeperConnection> connections)
