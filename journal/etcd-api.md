@@ -29,8 +29,8 @@ been a wrong answer.
 - **Lease ids are random.** The namespace's own ids are a counter that a re-created namespace repeats, and etcd clients
   send no generation.
 - **`raft_term` is constant.** Views restart in a new epoch, and clients only require that the term never decreases.
-- **MemberList has only the answering node's URL**, because gossip does not carry etcd addresses. Adding them would make
-  endpoint auto-sync useful.
+- **MemberList has every node's URLs.** With only the answering node's, a client that syncs its endpoints was left with
+  one. Gossip carries the addresses in an optional field, so a node of an older release is listed without URLs.
 
 ## What failed
 

@@ -26,3 +26,19 @@ stale replica ran 300 ms after the heal (`GossipTest`). Real TCP adds the time t
 
 **Cost.** Every node holds every descriptor, and the entries of deleted groups and removed nodes are kept forever. A node
 that is cut off alone probes only its current neighbors, so it marks the rest of a large cluster dead gradually.
+
+## Why deleted entries are not collected
+
+Nothing bounds how long a node stays away. One that returns with an old disk gossips the descriptor of a deleted group, and
+only the deleted entry overrides it. Without that entry the group would exist again, and a group that a forced recovery
+replaced was never sealed, so it could serve. A removed node would likewise count as active again.
+
+| Option | Result |
+|---|---|
+| Expire entries after a period | Unsafe for a node that returns later |
+| Collect once every known node has acknowledged | One dead node stops collection, and a disk restored from a copy has acknowledged nothing |
+| Keep the entries, outside the table that periodic tasks scan | Chosen |
+
+Three rounds of 5,000 creations and deletions (names of 17 characters) on a development cluster, whose three nodes share a
+JVM and all hold the catalog, took the live heap from 43.0 MB to 64.1, 86.1 and 105.1 MB: 1.4 KB per namespace and node.
+The catalog grew by 156 bytes per name. The cost of a removed node, two gossip entries, was not measured.

@@ -25,12 +25,33 @@ The saving in CPU time is. It includes the benchmark's change from 4 event loops
   12 cores. The search should raise the bound while steps pass.
 - **The peers saturate lower than with an earlier, separate client,** which reached 120,000 ops/s on ZooKeeper and 93,000
   on four etcd clusters. The cause is not known. ZooKeeper's own client used up to 9.6 of the 20 generator cores.
-- **The checker reported 5 and 9 violations for ZooKeeper** in rounds 1 and 3 of `capacity-single`. The histories and the
-  kinds of violation were not kept. The driver takes a read's revision from the reply's zxid, which may be wrong for the
-  checker's ordering rules, so this is no evidence against ZooKeeper. To investigate, repeat with `--output-directory`.
+- **ZooKeeper was read through its leader too,** and the checker reported 5 and 9 violations in rounds 1 and 3 of
+  `capacity-single`. See the next section.
 - **Steps of 2 s make the p99 noisy.** One collector pause can fail a step and cap the bisection, which probably explains
   why Viewstamp's rate at the limit varies twofold and its saturated rate by a fifth.
 - One etcd cluster, and etcd on `capacity-single`, were not measured.
+
+## Stale reads on ZooKeeper's leader
+
+The first driver connected to all three servers and assumed that `sync` followed by a read is linearizable. The checker was
+right to object. Every violation that was inspected is a stale read, invoked 2 µs to 0.8 ms after the completion of an
+operation that it should have seen, and within a run all stale readers were connected to one server.
+
+In 3.9.6, a follower's `sync` waits for the leader's reply, which follows the pending commits. The leader's own
+`CommitProcessor` has `matchSyncs=false` and passes a `sync` at once, and `Leader.tryToCommit` sends a commit to the followers
+before the leader applies it. A follower's client can therefore see a write that the leader's next reader misses.
+
+`bench capacity-single --system zookeeper --duration 2s --warm-up 15s` on one 8-core VM:
+
+| Clients connected to | Runs | Runs with violations | Violations per run |
+|---|---|---|---|
+| All servers | 9 | 9 | 2 to 21 |
+| The followers (the driver now) | 3 | 0 | 0 |
+| The leader | 2 | 0 | 0 |
+
+The leader alone is consistent too, because no client then sees a follower that is ahead of it, but it would put all reads
+on one server. Saturated rates were 19,000 to 22,300 ops/s through the followers and 13,900 to 39,100 through all servers:
+the change may cost ZooKeeper throughput, but these runs are too noisy to say how much.
 
 ## Earlier attempt
 
