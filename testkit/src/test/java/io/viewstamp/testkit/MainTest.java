@@ -54,6 +54,14 @@ class MainTest {
         assertThat(errors.toString()).contains("workload=absent", "ops_per_second=0");
     }
 
+    @Test
+    void benchCallsChecksEverySuiteAtASmallScale() {
+        assertThat(execute("bench", "calls", "--scales", "0.01", "--no-warm-up"))
+                .as("%s", errors)
+                .isZero();
+        assertThat(output.toString()).contains("pages of 500", "election handoff", "rolling deploy", " cli ");
+    }
+
     private int execute(String... arguments) {
         output.getBuffer().setLength(0);
         return Main.createCommandLine()

@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.bench;
 
+import io.viewstamp.testkit.calls.CallsCommand;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
@@ -25,14 +26,20 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code viewstamp-test bench}. */
-@Command(name = "bench", description = "Runs a workload, checks every answer and reports rates and latencies.")
+@Command(
+        name = "bench",
+        description = "Runs a workload, checks every answer and reports rates and latencies.",
+        subcommands = CallsCommand.class)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "WORKLOAD", description = "forlane, forlane-small, capacity, capacity-single or a file.")
-    private String workloadName;
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "WORKLOAD",
+            description = "forlane, forlane-small, capacity, capacity-single or a file.")
+    private String workloadName = "";
 
     @Option(names = "--system", paramLabel = "NAME", description = "The system under test. Default: viewstamp.")
     private String system = "viewstamp";
@@ -81,6 +88,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (workloadName.isEmpty()) {
+            throw new ParameterException(spec.commandLine(), "Missing required parameter: 'WORKLOAD'");
+        }
         if (!tls) {
             return runBenchmark();
         }

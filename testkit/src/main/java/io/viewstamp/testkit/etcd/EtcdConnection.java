@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gRPC connection to one etcd endpoint. It retries nothing. Futures and listeners run on its event loop. */
-final class EtcdConnection implements AutoCloseable {
+public final class EtcdConnection implements AutoCloseable {
     private static final Metadata.Key<String> NAMESPACE_HEADER =
             Metadata.Key.of("viewstamp-namespace", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -29,7 +29,7 @@ final class EtcdConnection implements AutoCloseable {
     private final ManagedChannel channel;
 
     /** @param endpoint HOST:PORT */
-    EtcdConnection(String endpoint, EventLoop loop) {
+    public EtcdConnection(String endpoint, EventLoop loop) {
         this(endpoint, endpoint, loop);
     }
 
@@ -49,7 +49,7 @@ final class EtcdConnection implements AutoCloseable {
     }
 
     /** Returns the metadata that selects {@code namespace} on Viewstamp, or none if that is empty. */
-    static Metadata createHeaders(String namespace) {
+    public static Metadata createHeaders(String namespace) {
         Metadata headers = new Metadata();
         if (!namespace.isEmpty()) {
             headers.put(NAMESPACE_HEADER, namespace);
@@ -58,7 +58,7 @@ final class EtcdConnection implements AutoCloseable {
     }
 
     /** Sends one request and yields the first response. Cancelling the future cancels a call without a timeout. */
-    <Q, R> CompletableFuture<R> sendRequest(
+    public <Q, R> CompletableFuture<R> sendRequest(
             MethodDescriptor<Q, R> method, Metadata headers, Q request, @Nullable Duration timeout) {
         CallOptions options = timeout == null ? CallOptions.DEFAULT : CallOptions.DEFAULT.withDeadlineAfter(timeout);
         ClientCall<Q, R> call = channel.newCall(method, options);
@@ -91,7 +91,7 @@ final class EtcdConnection implements AutoCloseable {
     }
 
     /** Starts a stream, from which the caller must request responses. */
-    <Q, R> ClientCall<Q, R> openStream(
+    public <Q, R> ClientCall<Q, R> openStream(
             MethodDescriptor<Q, R> method,
             Metadata headers,
             Consumer<R> onResponse,
