@@ -118,11 +118,11 @@ final class ClientContext {
                 null,
                 true);
 
-        /** At most one thread per listener, so that no blocked listener delays another's report of a loss. */
-        static final Executor LISTENERS = Executors.newCachedThreadPool(task -> {
+        /** Unbounded, so that no blocked listener delays another's report of a loss. */
+        static final Executor LISTENERS = new ElasticExecutor(Executors.newCachedThreadPool(task -> {
             Thread thread = new Thread(task, "viewstamp-client-listener");
             thread.setDaemon(true);
             return thread;
-        });
+        }));
     }
 }
