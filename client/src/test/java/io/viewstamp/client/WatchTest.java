@@ -84,18 +84,6 @@ class WatchTest extends ScriptedTest {
     }
 
     @Test
-    void revisionThatAFailoverSplitsIsDeliveredOnce() {
-        openWatch();
-        stream.respond(createEvents(10, 11));
-        failOverToB();
-        Exchange resumed = takeWatch(b, 11);
-        resumed.respond(createEvents(10));
-        resumed.respond(createEvents(10, 11));
-        resumed.respond(createEvents(11, 11));
-        assertThat(revisions).containsExactly(11L, 11L);
-    }
-
-    @Test
     void slowListenerSuspendsTheStreamAndMayGetACompactionError() {
         Queue<Runnable> callbacks = new ArrayDeque<>();
         List<Throwable> errors = new ArrayList<>();

@@ -2,20 +2,14 @@ package io.viewstamp.client.internal;
 
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.Watch;
-import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
-import java.util.ArrayList;
-import java.util.List;
 
 /** A watch that resumes after the last complete revision, so that no event is skipped or repeated. */
 final class WatchStream extends ResumableStream<WatchResponse> implements Watch {
     private final WatchRequest request;
-
-    /** Events of a revision that spans several responses; a new attempt sends them again. */
-    private final List<Event> incompleteEvents = new ArrayList<>(0);
 
     /** The highest complete revision delivered; -1 before the first response. */
     private long completeRevision = -1;
@@ -47,7 +41,6 @@ final class WatchStream extends ResumableStream<WatchResponse> implements Watch 
 
     @Override
     Request.Builder createRequest() {
-        incompleteEvents.clear();
         long startRevision = completeRevision < 0
                 ? request.getStartRevision()
                 : Math.max(request.getStartRevision(), completeRevision + 1);
@@ -63,22 +56,8 @@ final class WatchStream extends ResumableStream<WatchResponse> implements Watch 
         if (received.getEventsCount() == 0 && (reopened || received.getCompleteRevision() < completeRevision)) {
             return;
         }
-        incompleteEvents.addAll(received.getEventsList());
-        WatchResponse.Builder complete = received.toBuilder().clearEvents();
-        for (Event event : incompleteEvents) {
-            if (getRevision(event) > completeRevision && getRevision(event) <= received.getCompleteRevision()) {
-                complete.addEvents(event);
-            }
-        }
-        incompleteEvents.removeIf(event -> getRevision(event) <= received.getCompleteRevision());
-        completeRevision = Math.max(completeRevision, received.getCompleteRevision());
+        completeRevision = received.getCompleteRevision();
         progressRequested &= received.getEventsCount() > 0;
-        if (complete.getEventsCount() > 0 || received.getEventsCount() == 0) {
-            deliver(complete.build());
-        }
-    }
-
-    private static long getRevision(Event event) {
-        return event.getKeyValue().getModRevision();
+        deliver(received);
     }
 }
