@@ -30,26 +30,43 @@ final class KeyCalls {
         RangeRequest range = builder.setRequireComplete(builder.getSortTarget() != RangeRequest.SortTarget.KEY)
                 .build();
         return keyspace.read(Request.newBuilder().setRange(range))
-                .thenCompose(response -> readRemainingPages(keyspace, range, response.getRange()));
+                .thenApply(Response::getRange)
+                .thenCompose(firstPage -> readRemainingPages(
+                        keyspace,
+                        range,
+                        firstPage,
+                        Etcd.RangeResponse.newBuilder()
+                                .setHeader(keyspace.createHeader(firstPage.getRevision()))
+                                .setCount(firstPage.getCount()),
+                        0));
     }
 
-    /** etcd returns a whole range at once, whereas the namespace cuts a large one into pages. */
+    /**
+     * Adds {@code page} and all later ones to {@code result}, which holds {@code earlierBytes}. etcd returns a whole
+     * range at once, whereas the namespace cuts a large one into pages.
+     */
     private static CompletableFuture<Etcd.RangeResponse> readRemainingPages(
-            Keyspace keyspace, RangeRequest request, RangeResponse received) {
-        int receivedCount = received.getKeyValuesCount();
-        if (!received.getMore() || receivedCount == request.getLimit()) {
+            Keyspace keyspace,
+            RangeRequest request,
+            RangeResponse page,
+            Etcd.RangeResponse.Builder result,
+            long earlierBytes) {
+        page.getKeyValuesList().forEach(keyValue -> result.addKvs(EtcdResponses.toKeyValue(keyValue)));
+        int receivedCount = result.getKvsCount();
+        if (!page.getMore() || receivedCount == request.getLimit()) {
             return CompletableFuture.completedFuture(
-                    EtcdResponses.toRange(received, keyspace.createHeader(received.getRevision())));
+                    result.setMore(page.getMore()).build());
         }
-        if (received.getSerializedSize() > MAX_RANGE_BYTES) {
+        long receivedBytes = earlierBytes + page.getSerializedSize();
+        if (receivedBytes > MAX_RANGE_BYTES) {
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription("the range exceeds " + MAX_RANGE_BYTES + " bytes; read it in pages with a limit")
                     .asRuntimeException();
         }
-        ByteString lastKey = received.getKeyValues(receivedCount - 1).getKey();
+        ByteString lastKey = page.getKeyValues(page.getKeyValuesCount() - 1).getKey();
         RangeRequest.Builder next = request.toBuilder()
                 .setWithCount(false)
-                .setRevision(request.getRevision() == 0 ? received.getRevision() : request.getRevision())
+                .setRevision(request.getRevision() == 0 ? result.getHeader().getRevision() : request.getRevision())
                 .setLimit(request.getLimit() == 0 ? 0 : request.getLimit() - receivedCount);
         if (!request.getDescending()) {
             next.setKey(lastKey.concat(ZERO_BYTE));
@@ -57,13 +74,8 @@ final class KeyCalls {
             next.setRangeEnd(lastKey);
         }
         return keyspace.read(Request.newBuilder().setRange(next))
-                .thenCompose(response -> readRemainingPages(
-                        keyspace,
-                        request,
-                        received.toBuilder()
-                                .addAllKeyValues(response.getRange().getKeyValuesList())
-                                .setMore(response.getRange().getMore())
-                                .build()));
+                .thenCompose(
+                        response -> readRemainingPages(keyspace, request, response.getRange(), result, receivedBytes));
     }
 
     static CompletableFuture<Etcd.PutResponse> putKey(Keyspace keyspace, Etcd.PutRequest request) {
