@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 
 /** Executes the key operations of one request, which share one limit on the size of the response. */
 final class Transaction {
@@ -50,16 +51,33 @@ final class Transaction {
                     record -> !passesFilters(record, request) || addToPage(record, request, response));
             return response.build();
         }
-        List<byte[]> records = new ArrayList<>();
-        view.scan(false, record -> !passesFilters(record, request) || records.add(record));
-        Comparator<byte[]> order = getSortOrder(request.getSortTarget());
-        records.sort(request.getDescending() ? order.reversed() : order);
-        for (byte[] record : records) {
+        for (byte[] record : sortRecords(view, request)) {
             if (!addToPage(record, request, response)) {
                 break;
             }
         }
         return response.build();
+    }
+
+    /** Returns the first {@code limit + 1} records, or all without a limit. Ties are in key order. */
+    private static List<byte[]> sortRecords(RangeView view, RangeRequest request) {
+        Comparator<byte[]> ascending = getSortOrder(request.getSortTarget());
+        Comparator<byte[]> order =
+                (request.getDescending() ? ascending.reversed() : ascending).thenComparing(Records::compareKeys);
+        PriorityQueue<byte[]> lastFirst = new PriorityQueue<>(order.reversed());
+        view.scan(false, record -> {
+            boolean isFull = request.getLimit() != 0 && lastFirst.size() > request.getLimit();
+            if (passesFilters(record, request) && (!isFull || order.compare(record, lastFirst.element()) < 0)) {
+                if (isFull) {
+                    lastFirst.remove();
+                }
+                lastFirst.add(record);
+            }
+            return true;
+        });
+        List<byte[]> records = new ArrayList<>(lastFirst);
+        records.sort(order);
+        return records;
     }
 
     private static Comparator<byte[]> getSortOrder(RangeRequest.SortTarget target) {
