@@ -6,6 +6,8 @@ import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one election or shard, which {@link Elections} changes. */
@@ -69,17 +71,39 @@ final class Election {
                 .build();
     }
 
-    ElectionState captureState() {
-        ElectionState.Builder state = ElectionState.newBuilder()
-                .setName(shardSet == null ? name : "")
-                .setToken(token)
-                .setHoldId(hold == null ? 0 : hold.id)
-                .setReleaseRequested(isReleaseRequested);
-        if (leader != null) {
-            state.addCandidates(toCandidateState(leader, leaderValue));
+    Capture captureState() {
+        return new Capture(
+                shardSet == null ? name : "",
+                token,
+                hold == null ? 0 : hold.id,
+                isReleaseRequested,
+                leader,
+                leaderValue,
+                candidates.isEmpty() ? List.of() : List.copyOf(candidates.entrySet()));
+    }
+
+    /** An election at one moment, which any thread may encode. The map entry of a candidate never changes. */
+    record Capture(
+            String name,
+            long token,
+            long holdId,
+            boolean isReleaseRequested,
+            @Nullable Session leader,
+            ByteString leaderValue,
+            List<Map.Entry<Session, ByteString>> candidates) {
+        ElectionState encodeState() {
+            ElectionState.Builder state = ElectionState.newBuilder()
+                    .setName(name)
+                    .setToken(token)
+                    .setHoldId(holdId)
+                    .setReleaseRequested(isReleaseRequested);
+            if (leader != null) {
+                state.addCandidates(toCandidateState(leader, leaderValue));
+            }
+            candidates.forEach(
+                    candidate -> state.addCandidates(toCandidateState(candidate.getKey(), candidate.getValue())));
+            return state.build();
         }
-        candidates.forEach((session, value) -> state.addCandidates(toCandidateState(session, value)));
-        return state.build();
     }
 
     static CandidateState toCandidateState(Session session, ByteString value) {

@@ -17,9 +17,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The elections, shard sets and holds of a namespace. A command first ends grants and candidacies; {@link #settle}
@@ -382,14 +385,21 @@ final class Elections {
         }
     }
 
-    void captureState(SnapshotHeader.Builder header) {
-        holds.values()
-                .forEach(hold -> header.addHolds(HoldState.newBuilder()
-                        .setId(hold.id)
-                        .setDurationMillis(hold.durationMillis)
-                        .setCoversAllElections(hold.coversAllElections)));
-        plainElections.values().forEach(election -> header.addElections(election.captureState()));
-        shardSets.values().forEach(shardSet -> header.addShardSets(shardSet.captureState()));
+    /** Copies what may change, and returns the task that encodes the copy on any thread. */
+    Consumer<SnapshotHeader.Builder> captureState() {
+        List<Hold> capturedHolds = List.copyOf(holds.values());
+        List<Election.Capture> capturedElections =
+                plainElections.values().stream().map(Election::captureState).toList();
+        List<Supplier<ShardSetState>> capturedShardSets =
+                shardSets.values().stream().map(ShardSet::captureState).toList();
+        return header -> {
+            capturedHolds.forEach(hold -> header.addHolds(HoldState.newBuilder()
+                    .setId(hold.id)
+                    .setDurationMillis(hold.durationMillis)
+                    .setCoversAllElections(hold.coversAllElections)));
+            capturedElections.forEach(election -> header.addElections(election.encodeState()));
+            capturedShardSets.forEach(shardSet -> header.addShardSets(shardSet.get()));
+        };
     }
 
     void restoreState(SnapshotHeader header, SessionTable sessions) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The snapshot format: a magic number and a version; a {@link SnapshotHeader}; the revision and the compaction
@@ -26,6 +27,7 @@ final class NamespaceSnapshot implements Snapshot {
     private static final int BUFFER_BYTES = 64 * 1024;
 
     private final SnapshotHeader header;
+    private final Consumer<SnapshotHeader.Builder> headerEncoder;
     private final long revision;
     private final long compactRevision;
     private final KeyTree tree;
@@ -36,8 +38,7 @@ final class NamespaceSnapshot implements Snapshot {
                 .setLifecycle(state.lifecycle)
                 .setSettings(state.settings)
                 .setQuotaBytes(state.quotaBytes);
-        state.sessions.captureState(builder);
-        state.elections.captureState(builder);
+        headerEncoder = state.sessions.captureState().andThen(state.elections.captureState());
         state.clients.captureState(builder);
         header = builder.build();
         revision = state.keys.getRevision();
@@ -51,7 +52,9 @@ final class NamespaceSnapshot implements Snapshot {
         CodedOutputStream encoder = CodedOutputStream.newInstance(output, BUFFER_BYTES);
         encoder.writeFixed32NoTag(MAGIC);
         encoder.writeFixed32NoTag(FORMAT_VERSION);
-        encoder.writeMessageNoTag(header);
+        SnapshotHeader.Builder completeHeader = header.toBuilder();
+        headerEncoder.accept(completeHeader);
+        encoder.writeMessageNoTag(completeHeader.build());
         encoder.writeInt64NoTag(revision);
         encoder.writeInt64NoTag(compactRevision);
         List<byte[]> records = new ArrayList<>(tree.getRecordCount());

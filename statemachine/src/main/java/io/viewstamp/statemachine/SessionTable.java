@@ -6,7 +6,9 @@ import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.format.SessionState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of a namespace, and the replicated value of the clock against which they expire. */
@@ -96,15 +98,23 @@ final class SessionTable {
         }
     }
 
-    void captureState(SnapshotHeader.Builder header) {
-        header.setNextSessionId(nextSessionId).setServingClockMillis(servingClockMillis);
-        for (Session session : sessions.values()) {
-            header.addSessions(SessionState.newBuilder()
-                    .setId(session.id)
-                    .setGeneration(session.generation)
-                    .setTtlMillis(session.ttlMillis)
-                    .setIdleSinceMillis(session.idleSinceMillis));
-        }
+    /** Copies what may change, and returns the task that encodes the copy on any thread. */
+    Consumer<SnapshotHeader.Builder> captureState() {
+        long capturedNextId = nextSessionId;
+        long capturedClockMillis = servingClockMillis;
+        Session[] captured = sessions.values().toArray(new Session[0]);
+        long[] idleSinceMillis = new long[captured.length];
+        Arrays.setAll(idleSinceMillis, index -> captured[index].idleSinceMillis);
+        return header -> {
+            header.setNextSessionId(capturedNextId).setServingClockMillis(capturedClockMillis);
+            for (int index = 0; index < captured.length; index++) {
+                header.addSessions(SessionState.newBuilder()
+                        .setId(captured[index].id)
+                        .setGeneration(captured[index].generation)
+                        .setTtlMillis(captured[index].ttlMillis)
+                        .setIdleSinceMillis(idleSinceMillis[index]));
+            }
+        };
     }
 
     void restoreState(SnapshotHeader header) {

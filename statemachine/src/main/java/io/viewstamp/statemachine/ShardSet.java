@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,10 +170,17 @@ final class ShardSet {
         return info.build();
     }
 
-    ShardSetState captureState() {
-        ShardSetState.Builder state = ShardSetState.newBuilder().setName(name);
-        membersByLoad.forEach(member -> state.addMembers(Election.toCandidateState(member.session, member.value)));
-        shards.forEach(shard -> state.addShards(shard.captureState()));
-        return state.build();
+    /** Copies what may change, and returns the task that encodes the copy on any thread. */
+    Supplier<ShardSetState> captureState() {
+        List<Member> capturedMembers = List.copyOf(membersByLoad);
+        List<Election.Capture> capturedShards =
+                shards.stream().map(Election::captureState).toList();
+        return () -> {
+            ShardSetState.Builder state = ShardSetState.newBuilder().setName(name);
+            capturedMembers.forEach(
+                    member -> state.addMembers(Election.toCandidateState(member.session, member.value)));
+            capturedShards.forEach(shard -> state.addShards(shard.encodeState()));
+            return state.build();
+        };
     }
 }
