@@ -80,10 +80,9 @@ final class ElectionStreams {
         }
 
         @Override
-        int catchUp() {
+        void catchUp() {
             isBehind = false;
             sendLeader();
-            return 1;
         }
 
         void sendLeader() {
@@ -117,7 +116,7 @@ final class ElectionStreams {
         }
 
         @Override
-        int catchUp() {
+        void catchUp() {
             Session session = state.sessions.getSession(reference);
             GrantsUpdate.Builder update = GrantsUpdate.newBuilder().setRevision(state.keys.getRevision());
             for (Election election : session.elections.values()) {
@@ -127,7 +126,6 @@ final class ElectionStreams {
             }
             isBehind = false;
             send(Response.newBuilder().setWatchGrants(update));
-            return session.elections.size();
         }
     }
 }

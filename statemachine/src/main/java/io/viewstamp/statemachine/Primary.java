@@ -39,6 +39,14 @@ final class Primary {
     private final SessionTimers sessionTimers;
     private final Compactor compactor;
     private final StreamTable streams;
+
+    /**
+     * Confirmed reads whose cost depends on the state; one confirmation may release thousands. A read that waits here
+     * stays linearizable, because the state that it sees is committed and no older than that at its confirmation.
+     */
+    private final ArrayDeque<UnconfirmedRequest> scans = new ArrayDeque<>(0);
+
+    private final TimeSlicer<UnconfirmedRequest> scanSlicer;
     private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
     private final Runnable confirmationAction = this::answerOldestRequest;
     private final LongOpenHashSet endingHoldIds = new LongOpenHashSet();
@@ -57,7 +65,8 @@ final class Primary {
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state.sessions, clock, log);
         this.compactor = new Compactor(state.keys, options, clock, log);
-        this.streams = new StreamTable(state);
+        this.streams = new StreamTable(context, state);
+        this.scanSlicer = new TimeSlicer<>(context, scans, this::answerRead);
         this.lastProbeMillis = clock.getMillis();
         this.lastProgressMillis = lastProbeMillis;
     }
@@ -121,9 +130,9 @@ final class Primary {
     }
 
     private void checkConfirmationCapacity(int maxCount) {
-        if (unconfirmedRequests.size() >= maxCount) {
-            throw newOverloadedException(
-                    unconfirmedRequests.size() + " requests are waiting for a quorum confirmation");
+        int waitingCount = unconfirmedRequests.size() + scans.size();
+        if (waitingCount >= maxCount) {
+            throw newOverloadedException(waitingCount + " requests are waiting for a quorum confirmation or a scan");
         }
     }
 
@@ -156,16 +165,33 @@ final class Primary {
         } else if (request.hasRenewSessions()) {
             // The wait after a revocation counts from its commit, so no renewal that follows it may be acknowledged.
             answerRenewal(request, confirmed.caller(), pendingRevocationCount > 0);
+        } else if (isScan(request)) {
+            scans.add(confirmed);
+            scanSlicer.drainQueue();
         } else {
-            try {
-                confirmed
-                        .caller()
-                        .send(executeRead(request, confirmed.caller())
-                                .setId(request.getId())
-                                .build());
-            } catch (RequestException exception) {
-                sendFailure(request, confirmed.caller(), exception.getFailure());
-            }
+            answerRead(confirmed);
+        }
+    }
+
+    private static boolean isScan(Request request) {
+        return switch (request.getBodyCase()) {
+            case RANGE ->
+                !request.getRange().getRangeEnd().isEmpty()
+                        || request.getRange().getRevision() != 0;
+            case READ_TXN, GET_SHARD_SET, GET_SESSION, LIST_SESSIONS -> true;
+            default -> false;
+        };
+    }
+
+    private void answerRead(UnconfirmedRequest read) {
+        Request request = read.request();
+        try {
+            read.caller()
+                    .send(executeRead(request, read.caller())
+                            .setId(request.getId())
+                            .build());
+        } catch (RequestException exception) {
+            sendFailure(request, read.caller(), exception.getFailure());
         }
     }
 
@@ -253,13 +279,15 @@ final class Primary {
             }
         }
         streams.onApplied(state.effects);
+        if (entry.hasExpireSessions()) {
+            context.runAtIterationEnd(this::continueExpiry);
+        }
     }
 
     void tick() {
         if (!state.isActive()) {
             return;
         }
-        streams.tick();
         compactor.tick(context.getHistoryLimitBytes());
         sessionTimers.logClockIfDue();
         endElapsedHolds();
@@ -269,6 +297,12 @@ final class Primary {
                 sessionTimers.getShortestTtlMillis() / 4, streams.isEmpty() ? Long.MAX_VALUE : PROBE_INTERVAL_MILLIS);
         if (nowMillis - lastProbeMillis >= intervalMillis || sessionTimers.hasOverdueSession()) {
             lastProbeMillis = nowMillis;
+            clock.probeQuorum(this::onProbeConfirmed);
+        }
+    }
+
+    private void continueExpiry() {
+        if (sessionTimers.hasOverdueSession()) {
             clock.probeQuorum(this::onProbeConfirmed);
         }
     }
@@ -325,6 +359,8 @@ final class Primary {
                 sendFailure(unconfirmed.request(), unconfirmed.caller(), notPrimary);
             }
         }
+        scans.forEach(read -> sendFailure(read.request(), read.caller(), notPrimary));
+        scans.clear();
         streams.failAllStreams(notPrimary);
     }
 

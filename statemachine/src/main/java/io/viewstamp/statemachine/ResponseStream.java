@@ -21,8 +21,8 @@ abstract class ResponseStream {
     /** Unsubscribes; also called for a stream that has not started. */
     abstract void stop();
 
-    /** Sends a bounded part of what the caller has missed, and returns the work done, in visited elements. */
-    abstract int catchUp();
+    /** Sends a bounded part of what the caller has missed. */
+    abstract void catchUp();
 
     /** Returns true if a change may be sent now; otherwise the stream is behind from here on. */
     final boolean checkReady() {

@@ -25,6 +25,12 @@ public interface ServiceContext {
      */
     void confirmPrimary(Runnable action);
 
+    /** Runs {@code action} at the end of this iteration of the event loop, before its output is sent, if still serving. */
+    void runAtIterationEnd(Runnable action);
+
+    /** Runs {@code action} after the event loop has served its connections once more, if still serving. */
+    void runInNextIteration(Runnable action);
+
     /** Returns the node's latest route to this group, for redirects. */
     Route getRoute();
 

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionTimers {
     private static final int MAX_SESSIONS_PER_EXPIRY = 256;
+
+    /** Entries that commit together are applied without a break, so this bounds the stall of a mass expiry. */
+    private static final int MAX_EXPIRING_SESSIONS = 2048;
+
     private static final long MIN_CLOCK_ENTRY_INTERVAL_MILLIS = 100;
     private static final long MAX_CLOCK_ENTRY_INTERVAL_MILLIS = 60_000;
 
@@ -48,6 +52,7 @@ final class SessionTimers {
     private final TreeSet<Timer> queue =
             new TreeSet<>(Comparator.<Timer>comparingLong(timer -> timer.queuedDeadlineMillis)
                     .thenComparingLong(timer -> timer.session.id));
+    private int expiringCount;
     private boolean isMarkPending;
     private long shortestTtlMillis = Long.MAX_VALUE;
     private long nextClockEntryElapsedMillis = MIN_CLOCK_ENTRY_INTERVAL_MILLIS;
@@ -105,7 +110,12 @@ final class SessionTimers {
             addTimer(effects.openedSession, clock.getMillis());
         }
         for (Session session : effects.endedSessions) {
-            queue.remove(timers.remove(session.id));
+            Timer timer = timers.remove(session.id);
+            if (timer.isExpiring) {
+                expiringCount--;
+            } else {
+                queue.remove(timer);
+            }
         }
     }
 
@@ -151,7 +161,7 @@ final class SessionTimers {
     /** Call only after a confirmation: a primary without a quorum must not leave expiry entries in its log. */
     void expireOverdueSessions() {
         long nowMillis = clock.getMillis();
-        while (findOverdueTimer(nowMillis) != null) {
+        while (expiringCount < MAX_EXPIRING_SESSIONS && findOverdueTimer(nowMillis) != null) {
             List<Timer> batch = new ArrayList<>();
             SessionList.Builder references = SessionList.newBuilder();
             while (batch.size() < MAX_SESSIONS_PER_EXPIRY && findOverdueTimer(nowMillis) != null) {
@@ -165,6 +175,7 @@ final class SessionTimers {
                 return;
             }
             batch.forEach(timer -> timer.isExpiring = true);
+            expiringCount += batch.size();
         }
     }
 

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class StreamTable {
     private static final int MAX_STREAM_COUNT = 262_144;
 
-    /** Bounds the catch-up work between two ticks, in visited elements; about 10 ms if all become events. */
-    private static final int CATCH_UP_BUDGET_PER_TICK = 65_536;
-
     private final NamespaceState state;
     private final Watches watches;
     private final ElectionStreams electionStreams;
@@ -29,13 +26,14 @@ final class StreamTable {
     /** Streams that are behind and whose caller was writable, in round-robin order. */
     private final LinkedHashSet<ResponseStream> catchUpQueue = new LinkedHashSet<>();
 
+    private final TimeSlicer<ResponseStream> catchUpSlicer;
     private int streamCount;
-    private int catchUpBudget = CATCH_UP_BUDGET_PER_TICK;
 
-    StreamTable(NamespaceState state) {
+    StreamTable(ServiceContext context, NamespaceState state) {
         this.state = state;
-        this.watches = new Watches(state);
+        this.watches = new Watches(context, state);
         this.electionStreams = new ElectionStreams(state);
+        this.catchUpSlicer = new TimeSlicer<>(context, catchUpQueue, this::runCatchUpStep);
     }
 
     boolean isEmpty() {
@@ -82,7 +80,7 @@ final class StreamTable {
             return;
         }
         scheduleCatchUp(stream);
-        runCatchUp();
+        catchUpSlicer.drainQueue();
     }
 
     void removeStream(ResponseStream stream) {
@@ -102,6 +100,7 @@ final class StreamTable {
     }
 
     void failAllStreams(Failure failure) {
+        watches.flushResponses();
         for (Caller caller : new ArrayList<>(streamsByCaller.keySet())) {
             copyStreams(caller).forEach(stream -> failStream(stream, failure));
         }
@@ -118,12 +117,7 @@ final class StreamTable {
 
     void onCallerWritable(Caller caller) {
         copyStreams(caller).forEach(this::scheduleCatchUp);
-        runCatchUp();
-    }
-
-    void tick() {
-        catchUpBudget = CATCH_UP_BUDGET_PER_TICK;
-        runCatchUp();
+        catchUpSlicer.drainQueue();
     }
 
     void reportProgress() {
@@ -136,16 +130,13 @@ final class StreamTable {
         }
     }
 
-    private void runCatchUp() {
-        while (catchUpBudget > 0 && !catchUpQueue.isEmpty()) {
-            ResponseStream stream = catchUpQueue.removeFirst();
-            if (stream.caller.isWritable()) {
-                try {
-                    catchUpBudget -= 1 + stream.catchUp();
-                    scheduleCatchUp(stream);
-                } catch (RequestException exception) {
-                    failStream(stream, exception.getFailure());
-                }
+    private void runCatchUpStep(ResponseStream stream) {
+        if (stream.caller.isWritable()) {
+            try {
+                stream.catchUp();
+                scheduleCatchUp(stream);
+            } catch (RequestException exception) {
+                failStream(stream, exception.getFailure());
             }
         }
     }

@@ -21,9 +21,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The watches of keys. Watches with equal parameters form a group that shares each response. Groups are indexed by
  * the common prefix of their range, so a change costs one lookup per distinct prefix length.
+ *
+ * <p>A group collects the events of one iteration of the event loop in one response. Under load the iterations grow,
+ * so the number of responses follows the iterations and not the writes.
  */
 final class Watches {
     private static final int MAX_CHANGES_PER_STEP = 4096;
+    /** A response that has reached this size gets no further revision. */
+    private static final int MAX_BATCH_BYTES = 64 * 1024;
+
     private static final int MAX_SILENT_PROGRESS_ROUNDS = 4;
 
     private static final class Group {
@@ -33,8 +39,10 @@ final class Watches {
         final KeyRange range;
         final Set<Watch> watches = new LinkedHashSet<>();
 
-        /** The response under construction during {@link #publishChanges}. */
+        /** The events that have not been offered to the watches yet, in whole revisions. */
         WatchResponse.@Nullable Builder response;
+
+        long responseBytes;
 
         Group(WatchRequest parameters) {
             this.parameters = parameters;
@@ -45,6 +53,17 @@ final class Watches {
             boolean isExcluded =
                     Records.isTombstone(change.record) ? parameters.getExcludeDeletes() : parameters.getExcludePuts();
             return !isExcluded && range.containsRecord(change.record);
+        }
+
+        void flushResponse() {
+            if (response != null) {
+                WatchResponse sharedResponse = response.build();
+                response = null;
+                responseBytes = 0;
+                for (Watch watch : watches) {
+                    watch.publishResponse(sharedResponse);
+                }
+            }
         }
 
         Event toEvent(History.Change change) {
@@ -58,13 +77,16 @@ final class Watches {
         }
     }
 
+    private final ServiceContext context;
     private final NamespaceState state;
     private final KeyStore keys;
     private final Map<WatchRequest, Group> groups = new LinkedHashMap<>();
     private final Map<ByteString, Set<Group>> groupsByPrefix = new HashMap<>();
     private final TreeMap<Integer, Integer> groupCountByPrefixLength = new TreeMap<>();
+    private final List<Group> unflushedGroups = new ArrayList<>();
 
-    Watches(NamespaceState state) {
+    Watches(ServiceContext context, NamespaceState state) {
+        this.context = context;
         this.state = state;
         this.keys = state.keys;
     }
@@ -89,40 +111,49 @@ final class Watches {
         groupCountByPrefixLength.computeIfPresent(prefix.size(), (_, count) -> count == 1 ? null : count - 1);
     }
 
-    /** Sends the last {@code changeCount} changes, which form the current revision, to the watches that are ready. */
+    /** Adds the last {@code changeCount} changes, which form the current revision, to the responses of their groups. */
     void publishChanges(int changeCount) {
         if (groups.isEmpty()) {
             return;
         }
-        List<Group> matchedGroups = new ArrayList<>();
         for (int index = keys.history.getChangeCount() - changeCount; index < keys.history.getChangeCount(); index++) {
-            addToGroups(keys.history.getChange(index), matchedGroups);
-        }
-        for (Group group : matchedGroups) {
-            WatchResponse response = requireNonNull(group.response).build();
-            group.response = null;
-            for (Watch watch : group.watches) {
-                watch.publishResponse(response);
-            }
+            addToGroups(keys.history.getChange(index));
         }
     }
 
-    private void addToGroups(History.Change change, List<Group> matchedGroups) {
+    void flushResponses() {
+        unflushedGroups.forEach(Group::flushResponse);
+        unflushedGroups.clear();
+    }
+
+    private void addToGroups(History.Change change) {
         ByteString key = Records.getKey(change.record);
         for (int prefixLength :
                 groupCountByPrefixLength.headMap(key.size(), true).keySet()) {
             for (Group group : groupsByPrefix.getOrDefault(key.substring(0, prefixLength), Set.of())) {
                 if (group.matches(change)) {
-                    if (group.response == null) {
-                        group.response = WatchResponse.newBuilder()
-                                .setCompleteRevision(change.revision)
-                                .setRevision(change.revision);
-                        matchedGroups.add(group);
-                    }
-                    group.response.addEvents(group.toEvent(change));
+                    addEvent(group, change);
                 }
             }
         }
+    }
+
+    private void addEvent(Group group, History.Change change) {
+        if (group.response != null
+                && group.responseBytes >= MAX_BATCH_BYTES
+                && group.response.getCompleteRevision() < change.revision) {
+            group.flushResponse();
+        }
+        if (group.response == null) {
+            group.response = WatchResponse.newBuilder();
+            if (unflushedGroups.isEmpty()) {
+                context.runAtIterationEnd(this::flushResponses);
+            }
+            unflushedGroups.add(group);
+        }
+        Event event = group.toEvent(change);
+        group.responseBytes += event.getSerializedSize();
+        group.response.addEvents(event).setCompleteRevision(change.revision).setRevision(change.revision);
     }
 
     /** Advances the resume revision of silent watches before compaction reaches it; called about once a second. */
@@ -182,15 +213,29 @@ final class Watches {
             if (isBehind || response.getCompleteRevision() < nextRevision) {
                 return;
             }
-            if (checkReady()) {
+            long firstRevision = getRevision(response.getEvents(0));
+            if (!checkReady()) {
+                nextRevision = Math.max(nextRevision, firstRevision);
+            } else if (firstRevision >= nextRevision) {
                 sendResponse(response);
             } else {
-                nextRevision = response.getCompleteRevision();
+                // This watch started, or finished its catch-up, after the first of these events.
+                sendResponse(response.toBuilder()
+                        .clearEvents()
+                        .addAllEvents(response.getEventsList().stream()
+                                .filter(event -> getRevision(event) >= nextRevision)
+                                .toList())
+                        .build());
             }
+        }
+
+        private static long getRevision(Event event) {
+            return event.getKeyValue().getModRevision();
         }
 
         /** Reports the current revision; a watch that is behind does so with the last response of its catch-up. */
         void sendProgress() {
+            requireNonNull(group).flushResponse();
             if (isBehind) {
                 return;
             }
@@ -208,7 +253,7 @@ final class Watches {
         }
 
         @Override
-        int catchUp() {
+        void catchUp() {
             checkNotCompacted();
             Group filter = requireNonNull(group);
             History history = keys.history;
@@ -239,7 +284,6 @@ final class Watches {
                     sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
                 }
             }
-            return index - firstIndex;
         }
 
         private void sendResponse(WatchResponse.Builder response, long completeRevision) {

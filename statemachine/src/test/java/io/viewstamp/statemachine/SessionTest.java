@@ -41,6 +41,19 @@ class SessionTest {
     private final long sessionId = group.openSession(TTL_MILLIS);
 
     @Test
+    void massExpiryProceedsInBoundedStepsWithoutFurtherTicks() {
+        for (int index = 1; index < 5000; index++) {
+            group.openSession(TTL_MILLIS);
+        }
+        group.advanceTime(TTL_MILLIS);
+        group.advanceTime(TestGroup.TICK_MILLIS);
+        assertThat(group.primary.getInfo().getSessionCount()).isEqualTo(5000 - 2048);
+        group.runUntilIdle();
+        group.runUntilIdle();
+        assertThat(group.primary.getInfo().getSessionCount()).isZero();
+    }
+
+    @Test
     void renewalsWriteNoLogEntryAndExpiryDeletesOnlyTheSessionsKeys() {
         assertThat(group.getRevision()).isEqualTo(1);
         group.execute(executeAll(

@@ -16,10 +16,12 @@ final class TestCaller implements Caller {
     int responseLimit = Integer.MAX_VALUE;
 
     boolean isNode = true;
+    Runnable onSend = () -> {};
 
     @Override
     public void send(Response response) {
         responses.add(response);
+        onSend.run();
     }
 
     @Override

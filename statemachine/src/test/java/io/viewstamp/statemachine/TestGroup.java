@@ -32,6 +32,7 @@ final class TestGroup implements ServiceContext {
     private final NamespaceOptions options;
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
     NamespaceService primary;
     NamespaceService backup;
     long commitNumber;
@@ -78,6 +79,22 @@ final class TestGroup implements ServiceContext {
     }
 
     @Override
+    public void runAtIterationEnd(Runnable action) {
+        deferredActions.add(action);
+    }
+
+    @Override
+    public void runInNextIteration(Runnable action) {
+        deferredActions.add(action);
+    }
+
+    void runDeferredActions() {
+        while (!deferredActions.isEmpty()) {
+            deferredActions.remove().run();
+        }
+    }
+
+    @Override
     public Route getRoute() {
         return Route.newBuilder().setPrimary("successor").build();
     }
@@ -87,6 +104,12 @@ final class TestGroup implements ServiceContext {
     }
 
     void commitEntries() {
+        applyEntries();
+        runDeferredActions();
+    }
+
+    /** Commits without ending the iteration of the event loop. */
+    void applyEntries() {
         while (!uncommitted.isEmpty()) {
             byte[] command = uncommitted.remove();
             primary.apply(++commitNumber, command);
@@ -190,6 +213,7 @@ final class TestGroup implements ServiceContext {
     void changeView(boolean keepUncommitted, long outageMillis) {
         primary.stopServing();
         confirmations.clear();
+        deferredActions.clear();
         if (!keepUncommitted) {
             uncommitted.clear();
         }

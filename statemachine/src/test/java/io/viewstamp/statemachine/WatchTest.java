@@ -4,6 +4,7 @@ import static io.viewstamp.statemachine.Requests.compact;
 import static io.viewstamp.statemachine.Requests.executeAll;
 import static io.viewstamp.statemachine.Requests.put;
 import static io.viewstamp.statemachine.Requests.watch;
+import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Empty;
@@ -11,6 +12,7 @@ import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WatchTest {
@@ -95,6 +97,62 @@ class WatchTest {
         group.send(Request.newBuilder().setCancelStream(Empty.getDefaultInstance()), caller);
         writeRevisions(2);
         assertThat(caller.responses).isEmpty();
+    }
+
+    @Test
+    void revisionsOfOneIterationShareAResponse() {
+        TestCaller early = group.openStream(watch("a", "", 0));
+        TestCaller blocked = group.openStream(watch("a", "", 0));
+        TestCaller future = group.openStream(watch("a", "", 3));
+        blocked.responseLimit = 1;
+        group.send(write(put("a", "2")));
+        group.send(write(put("a", "3")));
+        group.applyEntries();
+        TestCaller late = group.send(watch("a", "", 0));
+        TestCaller caughtUp = group.send(watch("a", "", 1));
+        group.runConfirmations();
+        group.send(write(put("a", "4")));
+        group.commitEntries();
+        resumeCaller(blocked);
+
+        assertThat(early.responses).hasSize(2);
+        assertThat(listRevisions(early)).containsExactly(2L, 3L, 4L);
+        assertThat(listRevisions(blocked)).containsExactly(2L, 3L, 4L);
+        assertThat(listRevisions(caughtUp)).containsExactly(2L, 3L, 4L);
+        assertThat(listRevisions(future)).containsExactly(3L, 4L);
+        assertThat(listRevisions(late)).containsExactly(4L);
+    }
+
+    @Test
+    void progressFollowsTheEventsOfItsIteration() {
+        TestCaller caller = group.openStream(watch("a", "", 0));
+        group.send(write(put("a", "2")));
+        group.applyEntries();
+        group.send(Request.newBuilder().setRequestProgress(Empty.getDefaultInstance()), caller);
+        group.runUntilIdle();
+
+        assertThat(caller.responses)
+                .map(response -> response.getWatch().getEventsCount())
+                .containsExactly(0, 1, 0);
+    }
+
+    @Test
+    void fullResponseEndsAtARevision() {
+        TestCaller caller = group.openStream(watch("a", "c", 0));
+        String value = "v".repeat(70_000);
+        group.send(write(executeAll(put("a", value), put("b", value))));
+        group.send(write(put("a", "")));
+        group.commitEntries();
+
+        assertThat(caller.responses)
+                .map(response -> response.getWatch().getEventsCount())
+                .containsExactly(0, 2, 1);
+    }
+
+    private static List<Long> listRevisions(TestCaller caller) {
+        return caller.getEvents().stream()
+                .map(event -> event.getKeyValue().getModRevision())
+                .toList();
     }
 
     @Test

@@ -400,6 +400,25 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     }
 
     @Override
+    public void runAtIterationEnd(Runnable action) {
+        loop.defer(createServingTask(action));
+    }
+
+    @Override
+    public void runInNextIteration(Runnable action) {
+        loop.schedule(0, createServingTask(action));
+    }
+
+    private Runnable createServingTask(Runnable action) {
+        GroupService owner = getService();
+        return () -> callServingService(current -> {
+            if (current.equals(owner)) {
+                action.run();
+            }
+        });
+    }
+
+    @Override
     public long getHistoryLimitBytes() {
         return replicaLoop.getHistoryBudget().getLimitBytes();
     }

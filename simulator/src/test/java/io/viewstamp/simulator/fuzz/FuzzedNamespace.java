@@ -26,6 +26,7 @@ final class FuzzedNamespace implements ServiceContext, Caller {
 
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
     private NamespaceService primary = NamespaceService.create(this, OPTIONS);
     private NamespaceService backup = NamespaceService.create(this, OPTIONS);
     private long commitNumber;
@@ -103,6 +104,7 @@ final class FuzzedNamespace implements ServiceContext, Caller {
     void advanceTime(int tickCount) {
         for (int tick = 0; tick < tickCount; tick++) {
             nowNanos += TimeUnit.MILLISECONDS.toNanos(150);
+            runDeferredActions();
             primary.tick();
             commitEntries();
             runConfirmations();
@@ -112,6 +114,7 @@ final class FuzzedNamespace implements ServiceContext, Caller {
     private void changeView(boolean keepUncommitted) {
         primary.stopServing();
         confirmations.clear();
+        deferredActions.clear();
         if (!keepUncommitted) {
             uncommitted.clear();
         }
@@ -159,6 +162,22 @@ final class FuzzedNamespace implements ServiceContext, Caller {
     @Override
     public void confirmPrimary(Runnable action) {
         confirmations.add(action);
+    }
+
+    @Override
+    public void runAtIterationEnd(Runnable action) {
+        deferredActions.add(action);
+    }
+
+    @Override
+    public void runInNextIteration(Runnable action) {
+        deferredActions.add(action);
+    }
+
+    private void runDeferredActions() {
+        while (!deferredActions.isEmpty()) {
+            deferredActions.remove().run();
+        }
     }
 
     @Override
