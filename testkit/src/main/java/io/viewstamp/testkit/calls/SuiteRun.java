@@ -83,7 +83,7 @@ final class SuiteRun implements AutoCloseable {
         return Math.min(usualCount, scaleSize(usualCount));
     }
 
-    /** Returns a client that is aborted at the end of the run. */
+    /** Returns a client that is closed at the end of the run. */
     ViewstampClient openClient() {
         clients.add(cluster.newClientBuilder().timeout(TIMEOUT).build());
         return clients.getLast();
@@ -236,7 +236,7 @@ final class SuiteRun implements AutoCloseable {
     public void close() {
         try (etcd;
                 probe) {
-            clients.forEach(ViewstampClient::abort);
+            clients.forEach(ViewstampClient::close);
         }
         cluster.getAdmin().deleteNamespace(namespace.getName());
     }
