@@ -30,6 +30,11 @@ public final class ClientCore {
     /** Above this count, entries of unused addresses are discarded. */
     private static final int MAX_REMEMBERED_ADDRESSES = 1024;
 
+    /** From this count on, a new channel drops those that have been unused for a sweep interval. */
+    private static final int MAX_UNSWEPT_CHANNELS = 1024;
+
+    private static final long SWEEP_INTERVAL_NANOS = 60 * SECOND_NANOS;
+
     private final ClientSettings settings;
     private final ClientLoop loop;
     private final Transport transport;
@@ -41,6 +46,7 @@ public final class ClientCore {
     private final Set<AnyNodeCall> anyNodeCalls = new LinkedHashSet<>();
     private final Alarm alarm;
     private long clusterId;
+    private long nextSweepNanos;
     private long silenceRaisedUntilNanos;
     private long raisedSilenceTimeoutNanos;
     private boolean closed;
@@ -178,6 +184,10 @@ public final class ClientCore {
     }
 
     void addChannel(NamespaceChannel channel) {
+        if (channels.size() >= MAX_UNSWEPT_CHANNELS && getNowNanos() >= nextSweepNanos) {
+            nextSweepNanos = getNowNanos() + SWEEP_INTERVAL_NANOS;
+            channels.removeIf(NamespaceChannel::detachIfUnused);
+        }
         channels.add(channel);
     }
 

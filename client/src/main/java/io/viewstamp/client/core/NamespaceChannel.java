@@ -42,7 +42,12 @@ public final class NamespaceChannel {
     private final WritePipeline writes = new WritePipeline();
     private final CallQueue establishedStreams = new CallQueue();
     private @Nullable Consumer<Failure> groupEndListener;
+
+    @SuppressWarnings("UnusedVariable") // Only its reachability matters.
+    private @Nullable Object owner;
+
     private boolean addedToCore;
+    private boolean usedSinceSweep;
     private boolean registering;
 
     /** No deadline of a pending call is earlier than this, apart from the scan interval. */
@@ -67,6 +72,11 @@ public final class NamespaceChannel {
     /** Sets the listener that learns that the current group was deleted or replaced. */
     public void setGroupEndListener(Consumer<Failure> listener) {
         groupEndListener = listener;
+    }
+
+    /** Keeps {@code handle} reachable for as long as this channel is. Call before the channel is shared. */
+    public void setOwner(Object handle) {
+        owner = handle;
     }
 
     /** Adopts {@code route} if it is newer than the known one. */
@@ -256,7 +266,18 @@ public final class NamespaceChannel {
         return call != null ? call : reads.peekSendable(core, nowNanos);
     }
 
+    /** Returns true if the core may drop this channel, which then adds itself again at its next use. */
+    boolean detachIfUnused() {
+        if (!usedSinceSweep && !hasPendingCalls() && establishedStreams.isEmpty()) {
+            addedToCore = false;
+            locator.forgetPrimary();
+        }
+        usedSinceSweep = false;
+        return !addedToCore;
+    }
+
     private void addToCore() {
+        usedSinceSweep = true;
         if (!addedToCore) {
             addedToCore = true;
             core.addChannel(this);

@@ -220,6 +220,13 @@ final class PrimaryLocator {
         }
     }
 
+    /** Releases all connections of an idle channel. Its next call searches among the known members. */
+    void forgetPrimary() {
+        primary = null;
+        waitingSinceNanos = NEVER;
+        endSearch();
+    }
+
     /** Forgets the current group, which is sealed, deleted or replaced. */
     void retireGroup() {
         Runnable failDetachedCalls = channel.detachFromGroup();

@@ -10,9 +10,7 @@ import io.viewstamp.client.core.Failures;
 import io.viewstamp.client.core.NamespaceChannel;
 import io.viewstamp.client.spi.ClientLoop;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +23,7 @@ public final class DefaultClient implements ViewstampClient {
     private final ClientContext context;
     private final long timeoutNanos;
 
-    /** Sorted, so that closing is deterministic. */
-    private final Map<String, DefaultNamespace> namespaces = new ConcurrentSkipListMap<>();
-
+    private final NamespaceHandles namespaces = new NamespaceHandles();
     private final Signal closed = new Signal();
 
     public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor) {
@@ -42,7 +38,7 @@ public final class DefaultClient implements ViewstampClient {
     }
 
     DefaultNamespace getHandle(String name) {
-        return namespaces.computeIfAbsent(name, key -> {
+        return namespaces.getOrCreate(name, key -> {
             NamespaceChannel channel = new NamespaceChannel(context.getCore(), key);
             return new DefaultNamespace(
                     new DefaultRawNamespace(context, channel, timeoutNanos), new SessionKeeper(context, channel));
@@ -85,7 +81,7 @@ public final class DefaultClient implements ViewstampClient {
     }
 
     private List<DefaultSession> listSessions() {
-        return namespaces.values().stream()
+        return namespaces.listHandles().stream()
                 .flatMap(namespace -> namespace.getSessionKeeper().listSessions().stream())
                 .toList();
     }

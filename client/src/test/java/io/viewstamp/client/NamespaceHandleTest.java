@@ -1,0 +1,49 @@
+package io.viewstamp.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.Write;
+import java.lang.ref.WeakReference;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class NamespaceHandleTest extends ScriptedTest {
+    private void readAbsentNamespaces(int count) {
+        Route route = cluster.route;
+        cluster.route = null;
+        for (int index = 0; index < count; index++) {
+            CompletableFuture<?> read = client.getNamespace("absent-" + index).getAsync("key");
+            loop.advanceMillis(1000);
+            assertThat(ScriptedCluster.getError(read)).isInstanceOf(NamespaceNotFoundException.class);
+        }
+        cluster.route = route;
+    }
+
+    private Write putKey() {
+        CompletableFuture<Long> put = namespace.putAsync("key", "value");
+        loop.advanceMillis(100);
+        ScriptedCluster.Exchange exchange = a.takeCommand(Command.BodyCase.PUT);
+        exchange.respond(CommandResult.newBuilder().setRevision(2));
+        assertThat(put).isCompletedWithValue(2L);
+        return exchange.request().getWrite();
+    }
+
+    @Test
+    void unusedHandlesAreFreedAndHeldOnesKeepTheirWriteOrder() {
+        Write first = putKey();
+        WeakReference<Namespace> unused = new WeakReference<>(client.getNamespace("absent-0"));
+        readAbsentNamespaces(1100);
+        WeakReference<Namespace> recent = new WeakReference<>(client.getNamespace("absent-1099"));
+        System.gc();
+
+        assertThat(unused.get()).isNull();
+        assertThat(recent.get()).isNotNull();
+        assertThat(client.getNamespace(ScriptedCluster.NAMESPACE)).isSameAs(namespace);
+        Write second = putKey();
+        assertThat(second.getClientId()).isEqualTo(first.getClientId());
+        assertThat(second.getRequestNumber()).isEqualTo(first.getRequestNumber() + 1);
+    }
+}
