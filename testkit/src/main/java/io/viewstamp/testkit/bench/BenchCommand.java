@@ -163,7 +163,7 @@ public final class BenchCommand implements Callable<Integer> {
             return cores.pinGenerators(settings);
         }
         return cluster == null && workload.serverCoreCount() > 0
-                ? settings.withCores("", Runtime.getRuntime().availableProcessors() / 2)
+                ? settings.withCores(List.of(), Runtime.getRuntime().availableProcessors() / 2)
                 : settings;
     }
 

@@ -1,6 +1,5 @@
 package io.viewstamp.testkit.bench;
 
-import io.viewstamp.testkit.cluster.ChildProcesses;
 import io.viewstamp.testkit.load.LoadSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,10 +53,6 @@ public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> gene
 
     /** Pins the generators. A fifth of their cores is left to the kernel's network work and the collector. */
     public LoadSettings pinGenerators(LoadSettings settings) {
-        return settings.withCores(formatGeneratorCores(), generatorCores.size() * 4 / 5);
-    }
-
-    String formatGeneratorCores() {
-        return ChildProcesses.formatCpuList(generatorCores);
+        return settings.withCores(generatorCores, generatorCores.size() * 4 / 5);
     }
 }

@@ -45,11 +45,8 @@ public final class ChildProcesses {
 
     /** Returns the start of a command that runs on {@code cores}, or on any if that is empty. */
     public static List<String> buildPinningPrefix(List<Integer> cores) {
-        return cores.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", formatCpuList(cores));
-    }
-
-    public static String formatCpuList(List<Integer> cores) {
-        return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        String cpuList = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        return cores.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", cpuList);
     }
 
     /** Returns the command that runs the viewstamp command under the launcher's profile "server" or "client". */

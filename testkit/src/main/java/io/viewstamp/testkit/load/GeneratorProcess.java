@@ -40,10 +40,7 @@ public final class GeneratorProcess {
                 "-Xmn" + youngMegabytes + "m",
                 "-Xms" + (youngMegabytes + INITIAL_OLD_MEGABYTES) + "m"));
         settings.jvmOptions().forEach(option -> jvmOptions.add(option.replace("{generator}", "generator-" + index)));
-        List<String> command = new ArrayList<>();
-        if (!settings.cpuList().isEmpty()) {
-            command.addAll(List.of("taskset", "--cpu-list", settings.cpuList()));
-        }
+        List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(settings.cores()));
         command.addAll(ChildProcesses.buildJavaCommand(
                 "tool", jvmOptions, GeneratorMain.class, List.of(historyDirectory.toString(), String.valueOf(index))));
         process = ChildProcesses.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));

@@ -7,6 +7,7 @@ import io.viewstamp.testkit.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Everything that a {@link LoadRun} and its generator processes need.
@@ -14,7 +15,7 @@ import java.util.Map;
  * @param jvmOptions extra options of the generator processes, in which {@code {generator}} is replaced by a name
  * @param addressTranslations the address that clients dial instead of an advertised one, to bypass a proxy
  * @param credentialDirectory see {@link ClusterCredentials}; empty for a cluster without TLS
- * @param cpuList the cores of the generator processes in taskset syntax; empty for no pinning
+ * @param cores the cores to which the generator processes are pinned; empty for no pinning
  */
 public record LoadSettings(
         Workload workload,
@@ -24,24 +25,25 @@ public record LoadSettings(
         String namespacePrefix,
         int processCount,
         int loopsPerProcess,
-        String cpuList,
+        List<Integer> cores,
         List<String> jvmOptions,
         Map<String, String> addressTranslations,
         String credentialDirectory) {
 
-    /** Leaves room below a limit of 20,000 file descriptors per process. */
+    /** Leaves a margin below a limit of 20,000 file descriptors per process. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 19_000;
 
     /** Chooses process and thread counts for generators that share all cores with a Viewstamp cluster. */
     public static LoadSettings create(Workload workload, List<String> endpoints, long seed) {
         int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), (int)
                 Math.ceil(workload.opsPerSecond() / 7500));
-        return new LoadSettings(workload, "viewstamp", endpoints, seed, "bench-", 1, 1, "", List.of(), Map.of(), "")
-                .withCores("", loopCount);
+        return new LoadSettings(
+                        workload, "viewstamp", endpoints, seed, "bench-", 1, 1, List.of(), List.of(), Map.of(), "")
+                .withCores(List.of(), loopCount);
     }
 
-    /** Returns a copy with about {@code loopCount} event loops in all, pinned to {@code cores} unless it is empty. */
-    public LoadSettings withCores(String cores, int loopCount) {
+    /** Returns a copy with about {@code loopCount} event loops in all, on {@code pinnedCores} unless that is empty. */
+    public LoadSettings withCores(List<Integer> pinnedCores, int loopCount) {
         // A client whose primary is slow also connects to the other members.
         int connectionCount = workload.sessionCount() > 0
                 ? workload.sessionCount() * 7 / 2 + workload.workerCount()
@@ -50,78 +52,48 @@ public record LoadSettings(
         int processes =
                 Math.max(workload.shardCount() > 0 ? 2 : 1, Math.ceilDiv(connectionCount, MAX_CONNECTIONS_PER_PROCESS));
         int loops = Math.max(1, Math.min(loopCount, workload.workerCount()) / processes);
-        return new LoadSettings(
-                workload,
-                system,
-                endpoints,
-                seed,
-                namespacePrefix,
-                processes,
-                loops,
-                cores,
-                jvmOptions,
-                addressTranslations,
-                credentialDirectory);
+        return copyWith(copy -> {
+            copy.processCount = processes;
+            copy.loopsPerProcess = loops;
+            copy.cores = pinnedCores;
+        });
     }
 
     public LoadSettings withTarget(String targetSystem, String prefix) {
-        return new LoadSettings(
-                workload,
-                targetSystem,
-                endpoints,
-                seed,
-                prefix,
-                processCount,
-                loopsPerProcess,
-                cpuList,
-                jvmOptions,
-                addressTranslations,
-                credentialDirectory);
+        return copyWith(copy -> {
+            copy.system = targetSystem;
+            copy.namespacePrefix = prefix;
+        });
     }
 
     public LoadSettings withJvmOptions(List<String> options) {
-        return new LoadSettings(
-                workload,
-                system,
-                endpoints,
-                seed,
-                namespacePrefix,
-                processCount,
-                loopsPerProcess,
-                cpuList,
-                options,
-                addressTranslations,
-                credentialDirectory);
+        return copyWith(copy -> copy.jvmOptions = options);
     }
 
     public LoadSettings withAddressTranslations(Map<String, String> translations) {
-        return new LoadSettings(
-                workload,
-                system,
-                endpoints,
-                seed,
-                namespacePrefix,
-                processCount,
-                loopsPerProcess,
-                cpuList,
-                jvmOptions,
-                translations,
-                credentialDirectory);
+        return copyWith(copy -> copy.addressTranslations = translations);
     }
 
     public LoadSettings withCredentials(ClusterCredentials credentials) {
+        return copyWith(
+                copy -> copy.credentialDirectory = credentials.directory().toString());
+    }
+
+    private LoadSettings copyWith(Consumer<MutableCopy> change) {
+        MutableCopy copy = new MutableCopy();
+        change.accept(copy);
         return new LoadSettings(
                 workload,
-                system,
+                copy.system,
                 endpoints,
                 seed,
-                namespacePrefix,
-                processCount,
-                loopsPerProcess,
-                cpuList,
-                jvmOptions,
-                addressTranslations,
-                credentials.directory().toString());
+                copy.namespacePrefix,
+                copy.processCount,
+                copy.loopsPerProcess,
+                copy.cores,
+                copy.jvmOptions,
+                copy.addressTranslations,
+                copy.credentialDirectory);
     }
 
     Driver createDriver() {
@@ -141,5 +113,17 @@ public record LoadSettings(
 
     int countLoops() {
         return processCount * loopsPerProcess;
+    }
+
+    /** The components that a copy may change, initially with the values of the enclosing settings. */
+    private final class MutableCopy {
+        String system = system();
+        String namespacePrefix = namespacePrefix();
+        int processCount = processCount();
+        int loopsPerProcess = loopsPerProcess();
+        List<Integer> cores = cores();
+        List<String> jvmOptions = jvmOptions();
+        Map<String, String> addressTranslations = addressTranslations();
+        String credentialDirectory = credentialDirectory();
     }
 }
