@@ -46,12 +46,12 @@ before the leader applies it. A follower's client can therefore see a write that
 | Clients connected to | Runs | Runs with violations | Violations per run |
 |---|---|---|---|
 | All servers | 9 | 9 | 2 to 21 |
-| The followers (the driver now) | 3 | 0 | 0 |
-| The leader | 2 | 0 | 0 |
+| The followers (the driver now) | 8 | 0 | 0 |
+| The leader | 3 | 0 | 0 |
 
 The leader alone is consistent too, because no client then sees a follower that is ahead of it, but it would put all reads
-on one server. Saturated rates were 19,000 to 22,300 ops/s through the followers and 13,900 to 39,100 through all servers:
-the change may cost ZooKeeper throughput, but these runs are too noisy to say how much.
+on one server. The median saturated rate was 20,800 ops/s through the followers (17,600 to 25,100) and 26,700 through all
+servers (13,900 to 39,100; eight runs each). The change probably costs ZooKeeper throughput, so the earlier figures favor it.
 
 ## Earlier attempt
 
