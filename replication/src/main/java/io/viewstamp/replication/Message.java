@@ -39,7 +39,7 @@ public sealed interface Message {
 
     record ConfirmViewOk(long round) implements Message {}
 
-    /** Asks the primary for a {@link Commit}, as a sign of life. */
+    /** Asks the primary for a {@link Commit}, to verify that it responds. */
     record PingPrimary() implements Message {}
 
     // View change (section 4.2)

@@ -29,7 +29,7 @@ public interface Replica {
     /** A client reports a silent primary; a backup verifies that the primary's replica responds. */
     void probePrimary();
 
-    /** Returns true on a serving primary whose log has room and whose epoch is not ending. */
+    /** Returns true on a serving primary whose log is not full and whose epoch is not ending. */
     boolean isAcceptingCommands();
 
     /**

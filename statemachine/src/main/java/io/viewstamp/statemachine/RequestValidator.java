@@ -264,7 +264,7 @@ final class RequestValidator {
     }
 
     private static void validateShardSetName(String name) {
-        // Leaves room for the suffix that makes the name of a shard.
+        // Reserves characters for the suffix that makes the name of a shard.
         checkBounds("shard_set name length", name.length(), 1, MAX_NAME_CHARS - "/65535".length());
     }
 

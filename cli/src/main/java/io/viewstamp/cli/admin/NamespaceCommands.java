@@ -140,7 +140,7 @@ public final class NamespaceCommands {
 
     @Command(
             name = "force-recover",
-            header = "Continue a namespace that has lost its majority for good.",
+            header = "Continue a namespace that has permanently lost its majority.",
             description = "Creates a new group from a surviving replica. Acknowledged writes may be lost, and all"
                     + " sessions and grants end. " + AdminCommand.LONG_TIMEOUT_NOTE)
     static final class ForceRecover extends NamedCommand {

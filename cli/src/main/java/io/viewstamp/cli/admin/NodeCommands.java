@@ -46,7 +46,7 @@ public final class NodeCommands {
 
         @Option(
                 names = "--lost",
-                description = "Declare that the node's data is gone for good, so that groups stop waiting for it.")
+                description = "Declare that the node's data is permanently lost, so that groups stop waiting for it.")
         boolean lost;
 
         @Mixin

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Failures {
     public static final Failure CLIENT_CLOSED = create(FailureCode.UNAVAILABLE, "the client is closed");
 
-    /** Leaves room for ids and numbers, whose size varies between attempts; all attempts must fit or none. */
+    /** Reserves bytes for ids and numbers, whose size varies between attempts; all attempts must fit or none. */
     private static final int MAX_BODY_BYTES = Limits.MAX_REQUEST_BYTES - 128;
 
     private Failures() {}

@@ -96,7 +96,8 @@ final class DefaultAdmin implements Admin {
             throws IOException {
         BackupProgress total = verifyBackup(file);
         progress.accept(new BackupProgress(total.revision(), 0, 0));
-        // A backup has no quota. One that nearly fills the default gets room for the accounting overhead and growth.
+        // A backup has no quota. One that nearly fills the default gets a margin for the accounting overhead and
+        // growth.
         long requiredBytes = 2 * total.byteCount() + 256 * total.keyCount();
         long groupId = createNamespace(CreateNamespaceRequest.newBuilder()
                         .setNamespace(name)

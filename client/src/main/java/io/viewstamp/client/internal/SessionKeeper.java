@@ -115,7 +115,7 @@ final class SessionKeeper {
                     long dueNanos = Math.max(context.getNowNanos(), firstSendNanos + FAILURE_DELAY_NANOS);
                     batch.forEach(session -> scheduleRenewal(session, dueNanos));
                 });
-        // An acknowledgement is worth less the older its first send, so a stuck renewal is replaced.
+        // An acknowledgement is worth less the older its first send, so an unanswered renewal is replaced.
         long timeoutNanos =
                 batch.stream().mapToLong(DefaultSession::getTtlNanos).min().orElseThrow() / 2;
         Call.createRead(channel, Request.newBuilder().setRenewSessions(request), completion)

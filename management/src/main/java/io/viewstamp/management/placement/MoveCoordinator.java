@@ -38,7 +38,7 @@ public final class MoveCoordinator {
     private static final long RECONFIGURATION_TIMEOUT_NANOS = MINUTES.toNanos(5);
 
     /** Balancing waits this long after a node arrives or a group is created or deleted, since more usually follow. */
-    private static final long SETTLE_NANOS = SECONDS.toNanos(10);
+    private static final long BALANCE_DELAY_NANOS = SECONDS.toNanos(10);
 
     /** A search that found no move is repeated after this time, or after any change of the gossiped state. */
     private static final long BALANCE_SEARCH_INTERVAL_NANOS = SECONDS.toNanos(30);
@@ -97,7 +97,7 @@ public final class MoveCoordinator {
         repairPlanner = new RepairPlanner(cluster, selector, backoffs, this::countPrimaries);
         balancePlanner = new BalancePlanner(cluster, selector, backoffs);
         lastGroupSetChangeNanos = host.getNanoTime();
-        lastActivityNanos = lastGroupSetChangeNanos - SETTLE_NANOS;
+        lastActivityNanos = lastGroupSetChangeNanos - BALANCE_DELAY_NANOS;
         nextBalanceSearchNanos = lastGroupSetChangeNanos;
     }
 
@@ -213,8 +213,8 @@ public final class MoveCoordinator {
     /** While a failed node may still return, any balance is temporary, and moves towards it would be reversed. */
     private boolean isBalancingAllowed() {
         return !cluster.intents().isBalancerPaused()
-                && cluster.membership().getNanosSinceArrival() >= SETTLE_NANOS
-                && host.getNanoTime() - lastGroupSetChangeNanos >= SETTLE_NANOS
+                && cluster.membership().getNanosSinceArrival() >= BALANCE_DELAY_NANOS
+                && host.getNanoTime() - lastGroupSetChangeNanos >= BALANCE_DELAY_NANOS
                 && cluster.membership().getFailedNodes().stream()
                         .allMatch(node -> cluster.needsReplacement(node)
                                 || cluster.getLoad(node).getReplicaCount() == 0);

@@ -114,14 +114,14 @@ final class GroupHealth {
         } else if (lost.size() + absent.size() <= toleratedCount) {
             status.setWaitingFor(absentNames + " to return: too few members have recovered to continue without "
                             + (absent.size() == 1 ? "it" : "them")
-                            + "; run the remedy only if that data is gone for good")
+                            + "; run the remedy only if that data is permanently lost")
                     .setRemedy(absent.stream()
                             .map(node -> "viewstamp node remove " + node + " --lost")
                             .collect(Collectors.joining(" && ")));
         } else {
             status.setWaitingFor(
                             absentNames + " to return: no majority with state is reachable; the remedy may lose writes,"
-                                    + " so run it only if that data is gone for good")
+                                    + " so run it only if that data is permanently lost")
                     .setRemedy(forceCommand);
         }
     }

@@ -45,7 +45,7 @@ final class ClientSession implements ChannelListener {
     private final List<ReplicaLoop> replicaLoops;
     private final @Nullable LoopSource[] sources;
 
-    /** Responses that wait for room in the send buffer. The session reads nothing while there are any. */
+    /** Responses that wait for space in the send buffer. The session reads nothing while there are any. */
     private final ArrayDeque<Response> backlog = new ArrayDeque<>(0);
 
     private final List<Runnable> withheldCredits = new ArrayList<>(0);

@@ -147,7 +147,7 @@ final class ReplicaLoop {
         }
     }
 
-    /** Returns how long this loop has been stuck. Only the control loop may call it. */
+    /** Returns how long this loop has been stalled. Only the control loop may call it. */
     long getStallNanos() {
         long nowNanos = loop.getNanoTime();
         return stallMeter.measureStallNanos(

@@ -1,7 +1,7 @@
 package io.viewstamp.server.hosting;
 
 /**
- * Tells a stuck event loop from a busy one. A loop that is behind but still runs tasks must not be reported: its peers
+ * Tells a stalled event loop from a busy one. A loop that is behind but still runs tasks must not be reported: its peers
  * would take over its primaries, fall behind in turn, and the view changes would never end.
  */
 final class StallMeter {

@@ -144,7 +144,7 @@ final class RecordingNamespace {
         return recordRead(kind, prefix, () -> namespace.withTimeout(timeout).list(prefix));
     }
 
-    /** Pages by hand, as the Javadoc of getRange describes. */
+    /** Requests each page explicitly, as the Javadoc of getRange describes. */
     Read readPages(String prefix, Duration timeout) {
         return recordRead(ReadKind.PAGED, prefix, () -> {
             KeyRange range = KeyRange.prefix(prefix);

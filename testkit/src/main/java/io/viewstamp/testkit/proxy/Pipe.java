@@ -13,7 +13,7 @@ final class Pipe {
     /** Beyond this the source is not read, so the sender sees TCP back pressure. */
     private static final int MAX_QUEUED_BYTES = 128 * 1024;
 
-    /** A delayed link also needs room for its bandwidth-delay product. */
+    /** A delayed link also needs capacity for its bandwidth-delay product. */
     private static final int MAX_QUEUED_BYTES_WITH_DELAY = 4 * 1024 * 1024;
 
     /** Connections take turns on a throttled link in slices of this size. */
