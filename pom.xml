@@ -22,6 +22,7 @@
     <module>protocol</module>
     <module>security</module>
     <module>client</module>
+    <module>collections</module>
     <module>replication</module>
     <module>statemachine</module>
     <module>management</module>
@@ -60,6 +61,11 @@
       <dependency>
         <groupId>io.viewstamp</groupId>
         <artifactId>viewstamp-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-collections</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -11,4 +11,11 @@
 
   <artifactId>viewstamp-replication</artifactId>
   <description>Viewstamped Replication for one group</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-collections</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -2,43 +2,57 @@ package io.viewstamp.replication;
 
 import static io.viewstamp.replication.Invariants.requireAtMost;
 
+import io.viewstamp.collections.LongDeque;
+import io.viewstamp.collections.PackedDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.LongFunction;
 
-/** The entries in memory: op-numbers above {@link #getBaseOpNumber}, up to {@link #getOpNumber}. */
+/**
+ * The entries in memory: op-numbers above {@link #getBaseOpNumber}, up to {@link #getOpNumber}. Recent entries are the
+ * arrays that messages and storage writes share. Older ones are packed, because they live until the next checkpoint.
+ */
 final class ReplicaLog {
     /** Added to each entry's length, so that byte limits also bound the number of entries. */
     private static final int ENTRY_OVERHEAD_BYTES = 48;
 
-    private static final int MIN_CAPACITY = 16;
+    // Both are indexed by op-number; the offsets include the base.
+    private LongDeque endOffsets = createOffsets(0);
+    private PackedDeque packedEntries = new PackedDeque(1);
 
-    // Parallel arrays: an entry outlives several young collections, whose cost is per object.
-    private final ArrayList<byte[]> entries = new ArrayList<>();
-    private long[] endOffsets = new long[MIN_CAPACITY];
-    private long baseOpNumber;
-    private long baseOffset;
+    private final List<byte[]> recentEntries = new ArrayList<>();
+
+    private static LongDeque createOffsets(long baseOpNumber) {
+        var offsets = new LongDeque(baseOpNumber);
+        offsets.addLast(0);
+        return offsets;
+    }
 
     long getBaseOpNumber() {
-        return baseOpNumber;
+        return endOffsets.getFirstIndex();
     }
 
     long getOpNumber() {
-        return baseOpNumber + entries.size();
+        return endOffsets.getEndIndex() - 1;
+    }
+
+    private long getPackedOpNumber() {
+        return packedEntries.getEndIndex() - 1;
     }
 
     byte[] getEntry(long opNumber) {
-        return entries.get(getIndex(opNumber));
+        return opNumber <= getPackedOpNumber()
+                ? packedEntries.get(opNumber)
+                : recentEntries.get(Math.toIntExact(opNumber - getPackedOpNumber() - 1));
     }
 
     /** Returns the entries after {@code afterOpNumber} up to {@code lastOpNumber} or about {@code maxBytes}. */
     List<byte[]> getEntries(long afterOpNumber, long lastOpNumber, long maxBytes) {
-        long startOffset = getEndOffset(afterOpNumber);
+        long startOffset = endOffsets.get(afterOpNumber);
         var selected = new ArrayList<byte[]>(Math.clamp(lastOpNumber - afterOpNumber, 0, 256));
         for (long opNumber = afterOpNumber + 1; opNumber <= lastOpNumber; opNumber++) {
             selected.add(getEntry(opNumber));
-            if (getEndOffset(opNumber) - startOffset >= maxBytes) {
+            if (endOffsets.get(opNumber) - startOffset >= maxBytes) {
                 break;
             }
         }
@@ -47,43 +61,48 @@ final class ReplicaLog {
 
     /** Returns the size of the entries after {@code opNumber}, or the maximum value if some of them are dropped. */
     long getBytesAfter(long opNumber) {
-        if (opNumber < baseOpNumber) {
+        if (opNumber < getBaseOpNumber()) {
             return Long.MAX_VALUE;
         }
-        return getEndOffset(getOpNumber()) - getEndOffset(Math.min(opNumber, getOpNumber()));
+        return endOffsets.get(getOpNumber()) - endOffsets.get(Math.min(opNumber, getOpNumber()));
     }
 
     void append(byte[] entry) {
-        if (entries.size() == endOffsets.length) {
-            endOffsets = Arrays.copyOf(endOffsets, 2 * endOffsets.length);
+        endOffsets.addLast(endOffsets.get(getOpNumber()) + entry.length + ENTRY_OVERHEAD_BYTES);
+        recentEntries.add(entry);
+    }
+
+    /** Packs the entries up to {@code opNumber}, which can then no longer be truncated. */
+    void packThrough(long opNumber) {
+        if (opNumber > getPackedOpNumber()) {
+            List<byte[]> entries = recentEntries.subList(0, (int) (opNumber - getPackedOpNumber()));
+            entries.forEach(packedEntries::addLast);
+            entries.clear();
         }
-        endOffsets[entries.size()] = getEndOffset(getOpNumber()) + entry.length + ENTRY_OVERHEAD_BYTES;
-        entries.add(entry);
+    }
+
+    /** Returns a reader by op-number that {@link #reset} does not affect. */
+    LongFunction<byte[]> getPackedEntryReader() {
+        return packedEntries::get;
     }
 
     void truncateAfter(long opNumber) {
-        requireAtMost("baseOpNumber", baseOpNumber, "truncation opNumber", opNumber);
-        entries.subList((int) (opNumber - baseOpNumber), entries.size()).clear();
+        requireAtMost("packedOpNumber", getPackedOpNumber(), "truncation opNumber", opNumber);
+        recentEntries
+                .subList((int) (opNumber - getPackedOpNumber()), recentEntries.size())
+                .clear();
+        endOffsets.removeFrom(opNumber + 1);
     }
 
     void dropThrough(long opNumber) {
-        baseOffset = getEndOffset(opNumber);
-        int droppedCount = (int) (opNumber - baseOpNumber);
-        entries.subList(0, droppedCount).clear();
-        System.arraycopy(endOffsets, droppedCount, endOffsets, 0, entries.size());
-        baseOpNumber = opNumber;
+        packThrough(opNumber);
+        packedEntries.removeBefore(opNumber + 1);
+        endOffsets.removeBefore(opNumber);
     }
 
     void reset(long opNumber) {
-        entries.clear();
-        baseOpNumber = opNumber;
-    }
-
-    private long getEndOffset(long opNumber) {
-        return opNumber == baseOpNumber ? baseOffset : endOffsets[getIndex(opNumber)];
-    }
-
-    private int getIndex(long opNumber) {
-        return (int) Objects.checkIndex(opNumber - baseOpNumber - 1, entries.size());
+        endOffsets = createOffsets(opNumber);
+        packedEntries = new PackedDeque(opNumber + 1);
+        recentEntries.clear();
     }
 }

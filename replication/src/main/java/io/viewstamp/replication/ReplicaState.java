@@ -185,6 +185,14 @@ final class ReplicaState {
         rewriteNeeded = false;
     }
 
+    void packCommittedEntries() {
+        log.packThrough(commitNumber);
+        if (!rewriteNeeded) {
+            host.getStorage()
+                    .onEntriesPacked(Math.min(commitNumber, firstUnwrittenOpNumber - 1), log.getPackedEntryReader());
+        }
+    }
+
     private List<byte[]> getEntriesAfter(long opNumber) {
         return log.getEntries(opNumber, getOpNumber(), Long.MAX_VALUE);
     }

@@ -1,6 +1,7 @@
 package io.viewstamp.replication;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +26,10 @@ public interface ReplicaStorage {
      * @param entries the log from {@code checkpointOpNumber + 1} on
      */
     long rewrite(byte[] metadata, long checkpointOpNumber, List<byte[]> entries, long commitNumber);
+
+    /**
+     * Offers a compact copy to an implementation that keeps its entries in memory. {@code reader} returns each stored
+     * entry up to {@code lastOpNumber}, until the next {@link #rewrite}; no {@link #append} replaces one of them.
+     */
+    default void onEntriesPacked(long lastOpNumber, LongFunction<byte[]> reader) {}
 }

@@ -129,6 +129,7 @@ public final class ViewstampedReplica implements Replica {
         }
         transitions.getRole().tick();
         stateSource.releaseExpiredPins();
+        state.packCommittedEntries();
         trimLog();
         finishStep();
     }

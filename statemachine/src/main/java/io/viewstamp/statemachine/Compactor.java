@@ -71,7 +71,7 @@ final class Compactor {
 
     /** Returns the lowest revision from which the history, which exceeds {@code maxBytes}, is within them. */
     private long findRevisionWithin(long maxBytes) {
-        long lastExcessRevision = keys.history.getChange(keys.history.findSuffix(maxBytes) - 1).revision;
+        long lastExcessRevision = keys.history.getRevision(keys.history.findSuffix(maxBytes) - 1);
         return Math.min(lastExcessRevision + 1, keys.getRevision());
     }
 }

@@ -2,16 +2,20 @@ package io.viewstamp.statemachine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewstamp.collections.LongDeque;
+import io.viewstamp.collections.PackedDeque;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes of keys since the compaction revision, oldest first, in a ring buffer. It is the event log of watches,
- * the undo log of reads at a past revision, and the undo log of a failed transaction.
+ * The changes of keys since the compaction revision, oldest first. It is the event log of watches, the undo log of
+ * reads at a past revision, and the undo log of a failed transaction. A change stores only the state that it replaced:
+ * its result is the current record, or what the key's next change replaced.
  */
 final class History {
-    private static final int MIN_CAPACITY = 16;
     private static final int CHANGE_OVERHEAD_BYTES = 64;
+    private static final long RESULT_IS_CURRENT = -1;
+    private static final long RESULT_IS_TOMBSTONE = -2;
 
     /** One change of one key. */
     static final class Change {
@@ -28,74 +32,118 @@ final class History {
         }
     }
 
-    // Parallel arrays: a change outlives several young collections, whose cost is per object.
-    private byte[] @Nullable [] records = new byte[MIN_CAPACITY][];
-    private byte[] @Nullable [] previousRecords = new byte[MIN_CAPACITY][];
-    /** The bytes of all earlier changes, from an arbitrary origin. */
-    private long[] startOffsetsBytes = new long[MIN_CAPACITY];
+    /** The revisions and replaced states at one moment, by sequence number. Any thread may read them. */
+    record Capture(LongDeque revisions, PackedDeque.Snapshot replacedRecords) {}
 
-    private int head;
-    private int size;
-    private long endOffsetBytes;
+    private final KeyTree tree;
+
+    // Parallel deques. Their index is a change's sequence number, which a compaction does not alter.
+    private final LongDeque revisions = new LongDeque(0);
+    /** A tombstone with revision 0 if the change created the key. */
+    private final PackedDeque replacedRecords = new PackedDeque(0);
+    /** The sequence number of the change that replaced the result, or one of the two constants. */
+    private final LongDeque successors = new LongDeque(0);
+
+    /** @param tree holds the result of each key's last change */
+    History(KeyTree tree) {
+        this.tree = tree;
+    }
 
     int getChangeCount() {
-        return size;
+        return revisions.getSize();
+    }
+
+    long getRevision(int index) {
+        return revisions.get(toSequence(index));
+    }
+
+    /** Returns a record with the key of a change, without the cost of copying a value. Its other fields are arbitrary. */
+    byte[] getKeyRecord(int index) {
+        long sequence = toSequence(index);
+        return replacedRecords.getPrefix(
+                sequence, Records.getKeyEnd(replacedRecords.getPrefix(sequence, Records.HEADER_BYTES)));
     }
 
     Change getChange(int index) {
-        int slot = getSlot(index);
-        return new Change(requireNonNull(records[slot]), previousRecords[slot]);
+        long sequence = toSequence(index);
+        byte[] replaced = replacedRecords.get(sequence);
+        long successor = successors.get(sequence);
+        byte[] result;
+        if (successor == RESULT_IS_TOMBSTONE) {
+            result = Records.encodeTombstone(replaced, revisions.get(sequence));
+        } else if (successor == RESULT_IS_CURRENT) {
+            result = requireNonNull(tree.get(Records.copyKey(replaced)));
+        } else {
+            result = replacedRecords.get(successor);
+        }
+        return new Change(result, Records.isTombstone(replaced) ? null : replaced);
     }
 
-    /** Returns the heap that the changes from {@code index} on keep reachable, beyond the current records. */
+    /** Returns the memory of the changes from {@code index} on. */
     long getBytesFrom(int index) {
-        return index == size ? 0 : endOffsetBytes - startOffsetsBytes[getSlot(index)];
+        return replacedRecords.getBytesFrom(toSequence(index))
+                + (long) CHANGE_OVERHEAD_BYTES * (getChangeCount() - index);
     }
 
     void append(byte[] record, byte @Nullable [] previous) {
-        if (size == records.length) {
-            loadFrom(this, size * 2);
+        if (previous != null) {
+            setSuccessor(previous, revisions.getEndIndex());
         }
-        int slot = getSlot(size++);
-        records[slot] = record;
-        previousRecords[slot] = previous;
-        startOffsetsBytes[slot] = endOffsetBytes;
-        endOffsetBytes += CHANGE_OVERHEAD_BYTES
-                + (previous == null ? 0 : previous.length)
-                + (Records.isTombstone(record) ? record.length : 0);
+        revisions.addLast(Records.getModRevision(record));
+        replacedRecords.addLast(previous == null ? Records.encodeTombstone(record, 0) : previous);
+        successors.addLast(Records.isTombstone(record) ? RESULT_IS_TOMBSTONE : RESULT_IS_CURRENT);
     }
 
+    /** Removes the last change, which the tree must still contain. */
     Change removeLast() {
-        Change change = getChange(size - 1);
-        clearSlot(--size);
-        endOffsetBytes = startOffsetsBytes[getSlot(size)];
+        Change change = getChange(getChangeCount() - 1);
+        long sequence = revisions.getEndIndex() - 1;
+        revisions.removeFrom(sequence);
+        replacedRecords.removeLast();
+        successors.removeFrom(sequence);
+        if (change.previous != null) {
+            setSuccessor(change.previous, RESULT_IS_CURRENT);
+        }
         return change;
     }
 
+    /** Updates the change that resulted in {@code record}, unless that change is compacted. */
+    private void setSuccessor(byte[] record, long successor) {
+        long revision = Records.getModRevision(record);
+        for (int index = findRevision(revision + 1) - 1; index >= 0 && getRevision(index) == revision; index--) {
+            // A compaction removes whole revisions, so the first change of a revision is the last candidate.
+            boolean isLastCandidate = index == 0 || getRevision(index - 1) != revision;
+            if (successors.get(toSequence(index)) != RESULT_IS_TOMBSTONE
+                    && (isLastCandidate || Records.compareKeys(getKeyRecord(index), record) == 0)) {
+                successors.set(toSequence(index), successor);
+                return;
+            }
+        }
+    }
+
     void removeBefore(long revision) {
-        int count = findRevision(revision);
-        for (int index = 0; index < count; index++) {
-            clearSlot(index);
-        }
-        head = getSlot(count);
-        size -= count;
-        if (records.length > MIN_CAPACITY && size < records.length / 8) {
-            loadFrom(this, Math.max(MIN_CAPACITY, Integer.highestOneBit(size) * 4));
-        }
+        long sequence = toSequence(findRevision(revision));
+        revisions.removeBefore(sequence);
+        replacedRecords.removeBefore(sequence);
+        successors.removeBefore(sequence);
     }
 
-    private int getSlot(int index) {
-        return (head + index) & (records.length - 1);
-    }
-
-    private void clearSlot(int index) {
-        records[getSlot(index)] = null;
-        previousRecords[getSlot(index)] = null;
+    private long toSequence(int index) {
+        return revisions.getFirstIndex() + index;
     }
 
     /** Returns the index of the first change at or after {@code revision}, or the change count. */
     int findRevision(long revision) {
-        return findFirst(index -> getChange(index).revision >= revision);
+        int count = getChangeCount();
+        if (count == 0 || revision <= getRevision(0)) {
+            return 0;
+        }
+        // Exact if each later revision has one change.
+        int estimate = Math.clamp(count - 1 - (getRevision(count - 1) - revision), 1, count);
+        if (getRevision(estimate - 1) < revision && (estimate == count || getRevision(estimate) >= revision)) {
+            return estimate;
+        }
+        return findFirst(index -> getRevision(index) >= revision);
     }
 
     /** Returns the lowest index from which the changes take at most {@code maxBytes}. */
@@ -105,7 +153,7 @@ final class History {
 
     private int findFirst(IntPredicate monotonicCondition) {
         int low = 0;
-        int high = size;
+        int high = getChangeCount();
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (monotonicCondition.test(middle)) {
@@ -117,29 +165,7 @@ final class History {
         return low;
     }
 
-    /** Returns a copy that later changes do not affect. */
-    History takeSnapshot() {
-        History copy = new History();
-        copy.loadFrom(this, Math.max(MIN_CAPACITY, Integer.highestOneBit(size) * 2));
-        return copy;
-    }
-
-    /** Replaces the contents with those of {@code source}, in new arrays whose {@code capacity} is a power of two. */
-    private void loadFrom(History source, int capacity) {
-        byte[] @Nullable [] newRecords = source.copyRing(source.records, new byte[capacity][]);
-        previousRecords = source.copyRing(source.previousRecords, new byte[capacity][]);
-        startOffsetsBytes = source.copyRing(source.startOffsetsBytes, new long[capacity]);
-        // The length of this array and the head define the slots, so both change last.
-        records = newRecords;
-        head = 0;
-        size = source.size;
-        endOffsetBytes = source.endOffsetBytes;
-    }
-
-    private <A> A copyRing(A ring, A target) {
-        int firstPartLength = Math.min(size, records.length - head);
-        System.arraycopy(ring, head, target, 0, firstPartLength);
-        System.arraycopy(ring, 0, target, firstPartLength, size - firstPartLength);
-        return target;
+    Capture takeSnapshot() {
+        return new Capture(revisions.copy(), replacedRecords.takeSnapshot());
     }
 }

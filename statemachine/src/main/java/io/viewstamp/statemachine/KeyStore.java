@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyStore {
     final KeyTree tree = new KeyTree();
-    final History history = new History();
+    final History history = new History(tree);
 
     /** The ephemeral keys by session id; derived from the records. */
     private final Long2ObjectOpenHashMap<TreeSet<ByteString>> sessionKeys = new Long2ObjectOpenHashMap<>();
@@ -169,11 +169,15 @@ final class KeyStore {
             return new RangeView(tree, range, List.of());
         }
         checkReadable(targetRevision);
+        byte[] current = range.isSingleKey ? tree.get(range.start) : null;
+        if (current != null && Records.getModRevision(current) <= targetRevision) {
+            return new RangeView(tree, range, List.of());
+        }
         TreeMap<byte[], History.Change> firstChanges = new TreeMap<>(Records::compareKeys);
         for (int index = history.findRevision(targetRevision + 1); index < history.getChangeCount(); index++) {
-            History.Change change = history.getChange(index);
-            if (range.containsRecord(change.record)) {
-                firstChanges.putIfAbsent(change.record, change);
+            byte[] keyRecord = history.getKeyRecord(index);
+            if (range.containsRecord(keyRecord) && !firstChanges.containsKey(keyRecord)) {
+                firstChanges.put(keyRecord, history.getChange(index));
             }
         }
         return new RangeView(tree, range, new ArrayList<>(firstChanges.values()));

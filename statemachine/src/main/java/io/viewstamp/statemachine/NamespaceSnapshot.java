@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import io.viewstamp.collections.LongDeque;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import java.io.IOException;
@@ -31,7 +32,7 @@ final class NamespaceSnapshot implements Snapshot {
     private final long revision;
     private final long compactRevision;
     private final KeyTree tree;
-    private final History history;
+    private final History.Capture history;
 
     NamespaceSnapshot(NamespaceState state) {
         SnapshotHeader.Builder builder = SnapshotHeader.newBuilder()
@@ -63,14 +64,18 @@ final class NamespaceSnapshot implements Snapshot {
         for (byte[] record : records) {
             encoder.writeByteArrayNoTag(record);
         }
-        encoder.writeInt32NoTag(history.getChangeCount());
-        for (int index = history.getChangeCount() - 1; index >= 0; index--) {
-            History.Change change = history.getChange(index);
-            encoder.writeInt64NoTag(change.revision);
-            encoder.writeByteArrayNoTag(
-                    change.previous == null ? Records.encodeTombstone(change.record, 0) : change.previous);
+        LongDeque revisions = history.revisions();
+        encoder.writeInt32NoTag(revisions.getSize());
+        for (long sequence = revisions.getEndIndex() - 1; sequence >= revisions.getFirstIndex(); sequence--) {
+            encoder.writeInt64NoTag(revisions.get(sequence));
+            encoder.writeByteArrayNoTag(history.replacedRecords().get(sequence));
         }
         encoder.flush();
+    }
+
+    @Override
+    public void release() {
+        history.replacedRecords().release();
     }
 
     /** Reads a snapshot; buffering may consume bytes of {@code input} beyond its end. */
@@ -120,8 +125,13 @@ final class NamespaceSnapshot implements Snapshot {
         // By key, the state before the oldest change read so far.
         Map<ByteString, byte[]> replacedRecords = new HashMap<>();
         ArrayDeque<byte[]> resultsAndReplaced = new ArrayDeque<>();
+        long laterRevision = keys.getRevision();
         for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
             long revision = decoder.readInt64();
+            if (revision > laterRevision) {
+                throw new IOException("the change at revision=" + revision + " precedes revision " + laterRevision);
+            }
+            laterRevision = revision;
             byte[] replaced = readRecord(decoder);
             byte[] result = replacedRecords.put(Records.getKey(replaced), replaced);
             if (result == null) {

@@ -262,12 +262,15 @@ final class Watches {
             int index = firstIndex;
             long responseBytes = 0;
             for (; index < history.getChangeCount(); index++) {
-                History.Change change = history.getChange(index);
                 boolean isFull = index - firstIndex >= MAX_CHANGES_PER_STEP
                         || responseBytes >= state.settings.getMaxResponseBytes();
-                if (isFull && change.revision != history.getChange(index - 1).revision) {
+                if (isFull && history.getRevision(index) != history.getRevision(index - 1)) {
                     break;
                 }
+                if (!filter.range.containsRecord(history.getKeyRecord(index))) {
+                    continue;
+                }
+                History.Change change = history.getChange(index);
                 if (filter.matches(change)) {
                     Event event = filter.toEvent(change);
                     responseBytes += event.getSerializedSize();
@@ -277,7 +280,7 @@ final class Watches {
             isBehind = index < history.getChangeCount();
             sendResponse(
                     response,
-                    isBehind ? history.getChange(index).revision - 1 : Math.max(nextRevision - 1, keys.getRevision()));
+                    isBehind ? history.getRevision(index) - 1 : Math.max(nextRevision - 1, keys.getRevision()));
             if (isProgressRequested && !isBehind) {
                 isProgressRequested = false;
                 if (response.getEventsCount() > 0) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * previous checkpoint, which bounds both the write amplification and the log in memory by the size of the state.
  */
 final class GroupCheckpoints implements Checkpoints {
+    /** A rewrite unpacks the log on the event loop. */
+    private static final long MAX_REWRITE_BYTES = 8L * 1024 * 1024;
+
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
     private final GroupStorage storage;
@@ -47,7 +50,7 @@ final class GroupCheckpoints implements Checkpoints {
         long thresholdBytes = (long) (Math.max(minLogBytes, getCheckpointBytes()) * thresholdFactor);
         if (log.isRewriteRequested()) {
             // A rewrite copies the log again in every cycle of the WAL, so a checkpoint pays off earlier.
-            thresholdBytes = Math.max(minLogBytes / 8, getCheckpointBytes() / 2);
+            thresholdBytes = Math.max(minLogBytes / 8, Math.min(getCheckpointBytes() / 2, MAX_REWRITE_BYTES));
         }
         boolean due = replica.getLogBytesSinceCheckpoint() >= thresholdBytes
                 && replica.getCommitNumber() > log.getCheckpointOpNumber();
@@ -79,6 +82,7 @@ final class GroupCheckpoints implements Checkpoints {
             Snapshot snapshot = service.takeSnapshot();
             storage.writeCheckpoint(opNumber, snapshot::writeTo, () -> {
                 releaseSlot();
+                snapshot.release();
                 // A state transfer or a reset may have replaced the state in the meantime.
                 if (group.hasService(service)) {
                     group.callReplica(replica -> replica.onCheckpointWritten(opNumber));

@@ -6,11 +6,13 @@ import io.viewstamp.replication.StoredReplica.Condition;
 import io.viewstamp.storage.GroupStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The WAL records of one group. It keeps references to the immutable arrays that it has written, so a failed replica
+ * The WAL records of one group. It keeps references to the immutable entries that it has written, so a failed replica
  * can be rebuilt from exactly what the disk holds without replaying the WAL that all groups share.
  */
 final class GroupLog implements ReplicaStorage {
@@ -23,8 +25,12 @@ final class GroupLog implements ReplicaStorage {
     private Condition condition = Condition.CURRENT;
     private byte @Nullable [] metadata;
     private long checkpointOpNumber;
-    private List<byte[]> entries = new ArrayList<>();
     private long commitNumber;
+
+    // The log after the checkpoint: packedEntries up to packedOpNumber, then entries.
+    private @Nullable LongFunction<byte[]> packedEntries;
+    private long packedOpNumber;
+    private List<byte[]> entries = new ArrayList<>();
 
     GroupLog(GroupStorage storage, DurabilityQueue durability, LongConsumer onDurable) {
         this.storage = storage;
@@ -36,6 +42,8 @@ final class GroupLog implements ReplicaStorage {
         condition = stored.condition();
         metadata = stored.metadata();
         checkpointOpNumber = stored.checkpointOpNumber();
+        packedEntries = null;
+        packedOpNumber = checkpointOpNumber;
         entries = new ArrayList<>(stored.entries());
         commitNumber = stored.commitNumber();
     }
@@ -43,9 +51,15 @@ final class GroupLog implements ReplicaStorage {
     /** Returns what a restart would find once all writes are durable, or null if nothing was ever written. */
     @Nullable
     StoredReplica getStoredState() {
-        return metadata == null
-                ? null
-                : new StoredReplica(condition, metadata, checkpointOpNumber, List.copyOf(entries), commitNumber);
+        if (metadata == null) {
+            return null;
+        }
+        List<byte[]> allEntries = new ArrayList<>();
+        for (long opNumber = checkpointOpNumber + 1; opNumber <= packedOpNumber; opNumber++) {
+            allEntries.add(Objects.requireNonNull(packedEntries).apply(opNumber));
+        }
+        allEntries.addAll(entries);
+        return new StoredReplica(condition, metadata, checkpointOpNumber, allEntries, commitNumber);
     }
 
     long getCheckpointOpNumber() {
@@ -68,10 +82,10 @@ final class GroupLog implements ReplicaStorage {
 
     @Override
     public long append(byte @Nullable [] newMetadata, long firstOpNumber, List<byte[]> newEntries, long newCommit) {
-        long keptCount = firstOpNumber - checkpointOpNumber - 1;
+        long keptCount = firstOpNumber - packedOpNumber - 1;
         if (keptCount < 0 || keptCount > entries.size()) {
             throw new IllegalArgumentException("firstOpNumber=" + firstOpNumber + " is outside the log of "
-                    + entries.size() + " entries after checkpointOpNumber=" + checkpointOpNumber);
+                    + entries.size() + " entries after packedOpNumber=" + packedOpNumber);
         }
         long sequence = storage.append(newMetadata, firstOpNumber, newEntries, newCommit);
         if (keptCount < entries.size()) {
@@ -92,6 +106,15 @@ final class GroupLog implements ReplicaStorage {
         setStoredState(new StoredReplica(Condition.CURRENT, newMetadata, newCheckpointOpNumber, newEntries, newCommit));
         rewriteRequested = false;
         return trackWrite(sequence);
+    }
+
+    @Override
+    public void onEntriesPacked(long lastOpNumber, LongFunction<byte[]> reader) {
+        if (lastOpNumber > packedOpNumber) {
+            entries.subList(0, (int) (lastOpNumber - packedOpNumber)).clear();
+            packedEntries = reader;
+            packedOpNumber = lastOpNumber;
+        }
     }
 
     private long trackWrite(long sequence) {

@@ -1,0 +1,142 @@
+package io.viewstamp.collections;
+
+import static io.viewstamp.collections.ChunkPool.CHUNK_BYTES;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A deque of byte strings, stored contiguously in pooled chunks. Elements are copied in and out, so no caller holds a
+ * reference into a chunk. An element keeps its index when earlier ones are removed.
+ */
+public final class PackedDeque {
+    /** The start offset of each element, followed by the end offset of the last. Offsets count from the creation. */
+    private final LongDeque offsets;
+
+    /** From the chunk that contains the first offset on. */
+    private final List<byte[]> chunks;
+
+    private int openSnapshotCount;
+
+    /** A snapshot may read the bytes below this offset, so they are neither overwritten nor returned to the pool. */
+    private long sharedEndOffset;
+
+    public PackedDeque(long firstIndex) {
+        this(new LongDeque(firstIndex), new ArrayList<>());
+        offsets.addLast(0);
+    }
+
+    private PackedDeque(LongDeque offsets, List<byte[]> chunks) {
+        this.offsets = offsets;
+        this.chunks = chunks;
+    }
+
+    public long getFirstIndex() {
+        return offsets.getFirstIndex();
+    }
+
+    /** Returns the index of the next element to be added. */
+    public long getEndIndex() {
+        return offsets.getEndIndex() - 1;
+    }
+
+    /** Returns the total length of the elements at {@code index} and above. */
+    public long getBytesFrom(long index) {
+        return offsets.get(getEndIndex()) - offsets.get(index);
+    }
+
+    public byte[] get(long index) {
+        return getPrefix(index, Integer.MAX_VALUE);
+    }
+
+    /** Returns at most the first {@code maxBytes} of an element. */
+    public byte[] getPrefix(long index, int maxBytes) {
+        long offset = offsets.get(index);
+        byte[] element = new byte[(int) Math.min(maxBytes, offsets.get(index + 1) - offset)];
+        int chunkIndex = getChunkIndex(offset);
+        int position = (int) (offset % CHUNK_BYTES);
+        for (int copiedBytes = 0; copiedBytes < element.length; position = 0) {
+            int length = Math.min(element.length - copiedBytes, CHUNK_BYTES - position);
+            System.arraycopy(chunks.get(chunkIndex++), position, element, copiedBytes, length);
+            copiedBytes += length;
+        }
+        return element;
+    }
+
+    public void addLast(byte[] element) {
+        long offset = offsets.get(getEndIndex());
+        int chunkIndex = getChunkIndex(offset);
+        int position = (int) (offset % CHUNK_BYTES);
+        for (int copiedBytes = 0; copiedBytes < element.length; position = 0) {
+            if (chunkIndex == chunks.size()) {
+                chunks.add(ChunkPool.acquireChunk());
+            }
+            int length = Math.min(element.length - copiedBytes, CHUNK_BYTES - position);
+            System.arraycopy(element, copiedBytes, chunks.get(chunkIndex++), position, length);
+            copiedBytes += length;
+        }
+        offsets.addLast(offset + element.length);
+    }
+
+    /** Removes the last element, which must be newer than every open snapshot. */
+    public void removeLast() {
+        long index = getEndIndex() - 1;
+        long offset = offsets.get(index);
+        if (offset < sharedEndOffset) {
+            throw new IllegalStateException("the element at index=" + index + " is part of an open snapshot");
+        }
+        offsets.removeFrom(index + 1);
+        while (chunks.size() > getChunkIndex(offset) + 1) {
+            ChunkPool.releaseChunk(chunks.removeLast());
+        }
+    }
+
+    public void removeBefore(long index) {
+        List<byte[]> removedChunks = chunks.subList(0, getChunkIndex(offsets.get(index)));
+        long chunkOffset = offsets.get(getFirstIndex()) / CHUNK_BYTES * CHUNK_BYTES;
+        for (byte[] chunk : removedChunks) {
+            if (chunkOffset >= sharedEndOffset) {
+                ChunkPool.releaseChunk(chunk);
+            }
+            chunkOffset += CHUNK_BYTES;
+        }
+        removedChunks.clear();
+        offsets.removeBefore(index);
+    }
+
+    private int getChunkIndex(long offset) {
+        return (int) (offset / CHUNK_BYTES - offsets.get(getFirstIndex()) / CHUNK_BYTES);
+    }
+
+    /** Captures the current elements without copying their bytes. */
+    public Snapshot takeSnapshot() {
+        openSnapshotCount++;
+        sharedEndOffset = offsets.get(getEndIndex());
+        return new Snapshot(new PackedDeque(offsets.copy(), new ArrayList<>(chunks)));
+    }
+
+    /** Elements that any thread may read while the deque changes. */
+    public final class Snapshot {
+        private final PackedDeque elements;
+        private volatile boolean released;
+
+        private Snapshot(PackedDeque elements) {
+            this.elements = elements;
+        }
+
+        public byte[] get(long index) {
+            if (released) {
+                throw new IllegalStateException("index=" + index + " is read from a released snapshot");
+            }
+            return elements.get(index);
+        }
+
+        /** Permits the reuse of the chunks. Optional; called on the deque's thread, after the last read. */
+        public void release() {
+            if (!released) {
+                released = true;
+                sharedEndOffset = --openSnapshotCount == 0 ? 0 : sharedEndOffset;
+            }
+        }
+    }
+}
