@@ -7,6 +7,7 @@ import io.viewstamp.testkit.load.WindowStatistics;
 import io.viewstamp.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,29 +59,30 @@ final class Benchmark {
         logMeasurement("saturated", saturated);
         double saturatedRate = saturated.window().getAchievedOpsPerSecond();
 
-        List<Measurement> passed = new ArrayList<>();
+        Map<Double, Measurement> passedByRate = new HashMap<>();
         List<Measurement> failed = new ArrayList<>(List.of(saturated));
-        CapacitySearch.findCapacity(saturatedRate, rate -> {
+        double capacity = CapacitySearch.findCapacity(saturatedRate, rate -> {
             run.startLoad(rate / workload.opsPerSecond());
             Thread.sleep(STEP_WARM_UP);
             Measurement step = measureAndStop();
             boolean meetsLimit = !(step.window().getReads().getPercentileMillis(99) > CAPACITY_P99_LIMIT_MILLIS
                     || step.window().getWrites().getPercentileMillis(99) > CAPACITY_P99_LIMIT_MILLIS);
             logMeasurement(meetsLimit ? "passed" : "failed", step);
-            (meetsLimit ? passed : failed).add(step);
+            if (meetsLimit) {
+                passedByRate.put(rate, step);
+            } else {
+                failed.add(step);
+            }
             return meetsLimit;
         });
-        report.addField(
-                        "capacity_ops_per_s",
-                        passed.isEmpty()
-                                ? 0
-                                : Math.round(passed.getLast().window().getAchievedOpsPerSecond()))
+        Measurement best = passedByRate.get(capacity);
+        report.addField("capacity_ops_per_s", best == null ? 0 : Math.round(best.window().getAchievedOpsPerSecond()))
                 .addField("saturated_ops_per_s", Math.round(saturatedRate));
         if (serverCoreCount > 0) {
             report.addField("server_core_count", serverCoreCount)
                     .addField("saturated_ops_per_s_per_core", Math.round(saturatedRate / serverCoreCount));
         }
-        reportMeasurement(passed.isEmpty() ? failed.getLast() : passed.getLast());
+        reportMeasurement(best == null ? failed.getLast() : best);
         reportGroupChanges(before);
     }
 
