@@ -27,6 +27,10 @@
     </dependency>
     <dependency>
       <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-collections</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-statemachine</artifactId>
     </dependency>
     <dependency>

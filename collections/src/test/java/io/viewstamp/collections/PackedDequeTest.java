@@ -95,6 +95,20 @@ class PackedDequeTest {
     }
 
     @Test
+    void poolDiscardsOnlyChunksThatStayUnusedForAWholeInterval() {
+        byte[] unused = new byte[ChunkPool.CHUNK_BYTES];
+        byte[] reused = new byte[ChunkPool.CHUNK_BYTES];
+        ChunkPool.releaseChunk(unused);
+        ChunkPool.releaseChunk(reused);
+        ChunkPool.trimChunks(ChunkPool.TRIM_INTERVAL_NANOS);
+        ChunkPool.releaseChunk(ChunkPool.acquireChunk());
+        ChunkPool.trimChunks(2 * ChunkPool.TRIM_INTERVAL_NANOS);
+        ChunkPool.trimChunks(3 * ChunkPool.TRIM_INTERVAL_NANOS - 1);
+        assertThat(ChunkPool.acquireChunk()).isSameAs(reused);
+        assertThat(ChunkPool.acquireChunk()).isNotSameAs(unused);
+    }
+
+    @Test
     void keepsIndexesWhenItShrinks() {
         PackedDeque deque = new PackedDeque(5);
         for (int index = 5; index < 2000; index++) {

@@ -8,10 +8,12 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
 /** A process with one replica, an in-memory disk and a state machine that lists its commands. */
@@ -155,6 +157,15 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
         String checkpoint = checkpointOpNumber == 0 ? "" : checkpointFiles.get(checkpointOpNumber);
         writtenDisk = new Disk(metadata, checkpointOpNumber, checkpoint, List.copyOf(entries), commitNumber);
         return ++writtenSequence;
+    }
+
+    @Override
+    public void onEntriesPacked(long lastOpNumber, LongFunction<byte[]> reader) {
+        long firstOpNumber = writtenDisk.checkpointOpNumber() + 1;
+        for (long opNumber = firstOpNumber; opNumber <= lastOpNumber; opNumber++) {
+            byte[] stored = writtenDisk.entries().get((int) (opNumber - firstOpNumber));
+            assertThat(Arrays.mismatch(reader.apply(opNumber), stored)).isEqualTo(-1);
+        }
     }
 
     @Override

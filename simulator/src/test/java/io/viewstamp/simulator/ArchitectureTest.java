@@ -38,10 +38,10 @@ class ArchitectureTest {
         "statemachine, statemachine protocol collections",
         "management, management",
         "storage, storage",
-        "server, server protocol security replication statemachine management storage",
+        "server, server collections protocol security replication statemachine management storage",
         "monitoring, monitoring server client protocol security replication",
         "server.transport, server protocol security replication",
-        "server.hosting, server protocol security replication statemachine storage",
+        "server.hosting, server collections protocol security replication statemachine storage",
     })
     void dependsOnlyOnTheAllowedModules(String module, String allowedModules) {
         noClasses()

@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -144,6 +145,7 @@ final class ReplicaLoop {
         historyBudget.updateLimit();
         if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
             groups.values().forEach(HostedGroup::keepMembersConnected);
+            ChunkPool.trimChunks(loop.getNanoTime());
         }
     }
 
