@@ -17,7 +17,7 @@ final class History {
     private static final long RESULT_IS_CURRENT = -1;
     private static final long RESULT_IS_TOMBSTONE = -2;
 
-    /** One change of one key. */
+    /** One change of one key; valid until the next change. */
     static final class Change {
         final long revision;
         /** A tombstone for a deletion. */
@@ -39,7 +39,6 @@ final class History {
 
     // Parallel deques. Their index is a change's sequence number, which a compaction does not alter.
     private final LongDeque revisions = new LongDeque(0);
-    /** A tombstone with revision 0 if the change created the key. */
     private final PackedDeque replacedRecords = new PackedDeque(0);
     /** The sequence number of the change that replaced the result, or one of the two constants. */
     private final LongDeque successors = new LongDeque(0);
@@ -85,13 +84,14 @@ final class History {
                 + (long) CHANGE_OVERHEAD_BYTES * (getChangeCount() - index);
     }
 
-    void append(byte[] record, byte @Nullable [] previous) {
-        if (previous != null) {
-            setSuccessor(previous, revisions.getEndIndex());
+    /** @param replaced is copied; a tombstone with revision 0 if the key was absent */
+    void append(long revision, byte[] replaced, boolean isDeletion) {
+        if (!Records.isTombstone(replaced)) {
+            setSuccessor(replaced, revisions.getEndIndex());
         }
-        revisions.addLast(Records.getModRevision(record));
-        replacedRecords.addLast(previous == null ? Records.encodeTombstone(record, 0) : previous);
-        successors.addLast(Records.isTombstone(record) ? RESULT_IS_TOMBSTONE : RESULT_IS_CURRENT);
+        revisions.addLast(revision);
+        replacedRecords.addLast(replaced);
+        successors.addLast(isDeletion ? RESULT_IS_TOMBSTONE : RESULT_IS_CURRENT);
     }
 
     /** Removes the last change, which the tree must still contain. */

@@ -29,6 +29,21 @@ final class KeyStore {
     private long compactRevision;
     private long storedBytes;
     private int pendingChangeCount;
+    private int openSnapshotCount;
+
+    /** An open snapshot may share the records up to this revision. */
+    private long snapshotRevision;
+
+    /** Returns the current records, which stay unchanged until {@link #releaseSnapshot}. */
+    KeyTree takeSnapshot() {
+        openSnapshotCount++;
+        snapshotRevision = revision;
+        return tree.takeSnapshot();
+    }
+
+    void releaseSnapshot() {
+        openSnapshotCount--;
+    }
 
     long getRevision() {
         return revision;
@@ -62,20 +77,26 @@ final class KeyStore {
         updateIndexes(tree.put(Records.copyKey(record), record), record);
     }
 
-    /** Stores a new version of {@code key}, whose current record is {@code previous}. */
+    /** Stores a new version of {@code key}, and may overwrite its current record, {@code previous}. */
     void put(byte[] key, byte @Nullable [] previous, ByteString value, long sessionId) {
+        history.append(revision + 1, previous == null ? Records.encodeAbsent(key) : previous, false);
+        pendingChangeCount++;
+        if (previous != null
+                && Records.canOverwrite(previous, value, sessionId)
+                && (openSnapshotCount == 0 || Records.getModRevision(previous) > snapshotRevision)) {
+            Records.overwrite(previous, value, revision + 1);
+            return;
+        }
         long createRevision = previous == null ? revision + 1 : Records.getCreateRevision(previous);
         long version = previous == null ? 1 : Records.getVersion(previous) + 1;
         byte[] record = Records.encode(key, value, createRevision, revision + 1, version, sessionId);
         updateIndexes(tree.put(key, record), record);
-        history.append(record, previous);
-        pendingChangeCount++;
     }
 
     /** Deletes the key of a current record. */
     void delete(byte[] record) {
         removeRecord(record);
-        history.append(Records.encodeTombstone(record, revision + 1), record);
+        history.append(revision + 1, record, true);
         pendingChangeCount++;
     }
 

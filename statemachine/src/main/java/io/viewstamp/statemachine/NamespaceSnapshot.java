@@ -27,6 +27,7 @@ final class NamespaceSnapshot implements Snapshot {
     private static final int FORMAT_VERSION = 1;
     private static final int BUFFER_BYTES = 64 * 1024;
 
+    private final KeyStore keys;
     private final SnapshotHeader header;
     private final Consumer<SnapshotHeader.Builder> headerEncoder;
     private final long revision;
@@ -42,10 +43,11 @@ final class NamespaceSnapshot implements Snapshot {
         headerEncoder = state.sessions.captureState().andThen(state.elections.captureState());
         state.clients.captureState(builder);
         header = builder.build();
-        revision = state.keys.getRevision();
-        compactRevision = state.keys.getCompactRevision();
-        tree = state.keys.tree.takeSnapshot();
-        history = state.keys.history.takeSnapshot();
+        keys = state.keys;
+        revision = keys.getRevision();
+        compactRevision = keys.getCompactRevision();
+        tree = keys.takeSnapshot();
+        history = keys.history.takeSnapshot();
     }
 
     @Override
@@ -76,6 +78,7 @@ final class NamespaceSnapshot implements Snapshot {
     @Override
     public void release() {
         history.replacedRecords().release();
+        keys.releaseSnapshot();
     }
 
     /** Reads a snapshot; buffering may consume bytes of {@code input} beyond its end. */
@@ -150,7 +153,7 @@ final class NamespaceSnapshot implements Snapshot {
         while (!resultsAndReplaced.isEmpty()) {
             byte[] result = resultsAndReplaced.pop();
             byte[] replaced = resultsAndReplaced.pop();
-            keys.history.append(result, Records.isTombstone(replaced) ? null : replaced);
+            keys.history.append(Records.getModRevision(result), replaced, Records.isTombstone(result));
         }
     }
 

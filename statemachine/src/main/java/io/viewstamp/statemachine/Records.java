@@ -9,9 +9,12 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The layout of one version of a key as a single immutable array: four 8-byte fields, a 2-byte key length, the key
- * and the value. One array costs one object header and one cache miss per comparison. Snapshots contain these arrays,
- * so a change of the layout needs a new snapshot version.
+ * The layout of one version of a key as a single array: four 8-byte fields, a 2-byte key length, the key and the
+ * value. One array costs one object header and one cache miss per comparison. Snapshots contain these arrays, so a
+ * change of the layout needs a new snapshot version.
+ *
+ * <p>A put may {@link #overwrite} a small current record, except for its key. Whatever outlives the next change of the
+ * key store must therefore come from {@link #toKeyValue} or {@link #getKey}.
  */
 final class Records {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -23,7 +26,23 @@ final class Records {
     private static final int KEY_LENGTH_OFFSET = 32;
     static final int HEADER_BYTES = 34;
 
+    /** Reads copy such a record; a larger one is immutable, and shared with responses. */
+    private static final int MAX_MUTABLE_BYTES = 1024;
+
     private Records() {}
+
+    static boolean canOverwrite(byte[] record, ByteString value, long sessionId) {
+        return record.length <= MAX_MUTABLE_BYTES
+                && record.length == getKeyEnd(record) + value.size()
+                && getSessionId(record) == sessionId;
+    }
+
+    /** Turns {@code record} into its next version. Unlike a new array, it need not be copied by the collector. */
+    static void overwrite(byte[] record, ByteString value, long modRevision) {
+        LONGS.set(record, MOD_REVISION_OFFSET, modRevision);
+        LONGS.set(record, VERSION_OFFSET, getVersion(record) + 1);
+        value.copyTo(record, getKeyEnd(record));
+    }
 
     static byte[] encode(
             byte[] key, ByteString value, long createRevision, long modRevision, long version, long sessionId) {
@@ -41,6 +60,10 @@ final class Records {
     /** Returns a record with the key of {@code record}, no value and version 0, which stands for an absent key. */
     static byte[] encodeTombstone(byte[] record, long revision) {
         return encode(copyKey(record), ByteString.EMPTY, 0, revision, 0, 0);
+    }
+
+    static byte[] encodeAbsent(byte[] key) {
+        return encode(key, ByteString.EMPTY, 0, 0, 0, 0);
     }
 
     static boolean isTombstone(byte[] record) {
@@ -81,6 +104,7 @@ final class Records {
         return UnsafeByteOperations.unsafeWrap(record, HEADER_BYTES, getKeyEnd(record) - HEADER_BYTES);
     }
 
+    /** Returns a view that is valid until the next change of the key. */
     static ByteString getValue(byte[] record) {
         int keyEnd = getKeyEnd(record);
         return UnsafeByteOperations.unsafeWrap(record, keyEnd, record.length - keyEnd);
@@ -104,7 +128,8 @@ final class Records {
         return Arrays.compareUnsigned(left, getKeyEnd(left), left.length, right, getKeyEnd(right), right.length);
     }
 
-    static KeyValue toKeyValue(byte[] record, boolean withValue) {
+    static KeyValue toKeyValue(byte[] source, boolean withValue) {
+        byte[] record = withValue && source.length <= MAX_MUTABLE_BYTES ? source.clone() : source;
         return KeyValue.newBuilder()
                 .setKey(getKey(record))
                 .setValue(withValue ? getValue(record) : ByteString.EMPTY)

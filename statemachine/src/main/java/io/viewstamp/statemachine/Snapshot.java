@@ -8,6 +8,6 @@ public interface Snapshot {
     /** Serializes the state; may run on any thread while the service applies further commands. */
     void writeTo(OutputStream output) throws IOException;
 
-    /** Lets the service reuse memory. Optional; called on the service's thread, after the last {@link #writeTo}. */
+    /** Lets the service reuse memory. Called at most once, on the service's thread, after the last {@link #writeTo}. */
     void release();
 }

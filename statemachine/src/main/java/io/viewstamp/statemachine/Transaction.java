@@ -150,12 +150,13 @@ final class Transaction {
             value = request.getKeepValue() ? Records.getValue(previous) : value;
             sessionId = request.getKeepSession() ? Records.getSessionId(previous) : sessionId;
         }
-        keys.put(key, previous, value, sessionId);
-        return previous != null && request.getReturnPrevious()
+        PutResponse response = previous != null && request.getReturnPrevious()
                 ? PutResponse.newBuilder()
                         .setPrevious(toKeyValue(previous, true))
                         .build()
                 : PutResponse.getDefaultInstance();
+        keys.put(key, previous, value, sessionId);
+        return response;
     }
 
     DeleteRangeResponse deleteRange(DeleteRangeRequest request) {

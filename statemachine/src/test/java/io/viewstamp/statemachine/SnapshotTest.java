@@ -10,7 +10,9 @@ import static io.viewstamp.statemachine.Requests.writeNumbered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.KeyValue;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +49,30 @@ class SnapshotTest {
             group.restoreBackup();
         }
         group.execute(closeSession(sessionId));
+        group.restoreBackup();
+    }
+
+    @Test
+    void putOfAnEqualLengthChangesNeitherAnOpenSnapshotNorAnEarlierResponse() throws IOException {
+        group.execute(put("k", "v1"));
+        Snapshot first = group.primary.takeSnapshot();
+        byte[] expectedFirst = TestGroup.serializeSnapshot(first);
+        group.execute(put("k", "v2"));
+        Snapshot second = group.primary.takeSnapshot();
+        byte[] expectedSecond = TestGroup.serializeSnapshot(second);
+        assertThat(TestGroup.serializeSnapshot(first)).isEqualTo(expectedFirst);
+        first.release();
+        group.execute(put("k", "v3"));
+        assertThat(TestGroup.serializeSnapshot(second)).isEqualTo(expectedSecond);
+        second.release();
+
+        KeyValue exported = group.primary.exportKeys(ByteString.EMPTY, 1024).getFirst();
+        Command.Builder command = put("k", "v4");
+        command.getPutBuilder().setReturnPrevious(true);
+        KeyValue previous = group.execute(command).getPut().getPrevious();
+        group.execute(put("k", "v5"));
+        assertThat(exported.getValue().toStringUtf8()).isEqualTo("v3");
+        assertThat(previous).isEqualTo(exported);
         group.restoreBackup();
     }
 
