@@ -7,28 +7,19 @@ import io.viewstamp.statemachine.format.ClientState;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Executes each numbered request of a client once and in order, and keeps its result for retries. */
 final class ClientTable {
-    private static final int RESULT_OVERHEAD_BYTES = 96;
-
     private static final class Client {
         long lowestPendingNumber = 1;
         long nextRequestNumber = 1;
 
         /** The results of the consecutive request numbers below {@link #nextRequestNumber}. */
-        final List<Response> results = new ArrayList<>(2);
-
-        /** The elements of {@link #results} below this index are discarded. */
-        int firstIndex;
-
-        long resultBytes;
+        final ResultQueue results = new ResultQueue();
 
         long getFirstResultNumber() {
-            return nextRequestNumber - (results.size() - firstIndex);
+            return nextRequestNumber - results.getCount();
         }
     }
 
@@ -48,7 +39,7 @@ final class ClientTable {
     void unregister(long clientId) {
         Client client = clients.remove(clientId);
         if (client != null) {
-            resultBytes -= client.resultBytes;
+            resultBytes -= client.results.getBytes();
         }
     }
 
@@ -65,7 +56,7 @@ final class ClientTable {
                     FailureCode.CLIENT_EVICTED, "client_id=" + write.getClientId() + " is not registered");
         }
         client.lowestPendingNumber = Math.max(client.lowestPendingNumber, write.getLowestPendingNumber());
-        while (client.resultBytes > 0 && client.getFirstResultNumber() < client.lowestPendingNumber) {
+        while (client.results.getBytes() > 0 && client.getFirstResultNumber() < client.lowestPendingNumber) {
             discardFirstResult(client);
         }
         client.nextRequestNumber = Math.max(client.nextRequestNumber, client.lowestPendingNumber);
@@ -84,7 +75,7 @@ final class ClientTable {
             throw new RequestException(
                     FailureCode.CLIENT_EVICTED, "the result of request_number=" + number + " was evicted");
         }
-        return client.results.get(client.firstIndex + (int) (number - client.getFirstResultNumber()));
+        return client.results.get((int) (number - client.getFirstResultNumber()));
     }
 
     /** Stores the result of the request for which {@link #findResult} just returned null. */
@@ -99,7 +90,7 @@ final class ClientTable {
         long maxBytes = settings.getMaxCachedResultBytes();
         // A client with large results loses its own before it can displace other clients.
         while (resultBytes > maxBytes) {
-            if (client.resultBytes > maxBytes / 4) {
+            if (client.results.getBytes() > maxBytes / 4) {
                 discardFirstResult(client);
             } else {
                 unregister(clients.firstLongKey());
@@ -108,25 +99,11 @@ final class ClientTable {
     }
 
     private void appendResult(Client client, Response result) {
-        client.results.add(result);
-        addResultBytes(client, getHeapBytes(result));
+        resultBytes += client.results.addLast(result);
     }
 
     private void discardFirstResult(Client client) {
-        addResultBytes(client, -getHeapBytes(client.results.set(client.firstIndex++, Response.getDefaultInstance())));
-        if (client.firstIndex * 2 >= client.results.size()) {
-            client.results.subList(0, client.firstIndex).clear();
-            client.firstIndex = 0;
-        }
-    }
-
-    private void addResultBytes(Client client, long deltaBytes) {
-        client.resultBytes += deltaBytes;
-        resultBytes += deltaBytes;
-    }
-
-    private static long getHeapBytes(Response result) {
-        return (long) RESULT_OVERHEAD_BYTES + result.getSerializedSize();
+        resultBytes -= client.results.removeFirst();
     }
 
     void captureState(SnapshotHeader.Builder header) {
@@ -134,7 +111,7 @@ final class ClientTable {
                 .setId(id)
                 .setLowestPendingNumber(client.lowestPendingNumber)
                 .setNextRequestNumber(client.nextRequestNumber)
-                .addAllResults(client.results.subList(client.firstIndex, client.results.size()))));
+                .addAllResults(client.results.toList())));
     }
 
     void restoreState(SnapshotHeader header) {
