@@ -77,7 +77,9 @@ final class ResultQueue {
             firstIndex = 0;
         }
         int removedBytes = RESULT_OVERHEAD_BYTES
-                + (element > 0 ? computePutBytes(element) : otherResults.remove(element).getSerializedSize());
+                + (element > 0
+                        ? computePutBytes(element)
+                        : otherResults.remove(element).getSerializedSize());
         bytes -= removedBytes;
         return removedBytes;
     }

@@ -84,6 +84,10 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         return groupId;
     }
 
+    Loop getLoop() {
+        return loop;
+    }
+
     GroupRequests getRequests() {
         return requests;
     }

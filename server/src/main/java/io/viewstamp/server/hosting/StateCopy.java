@@ -22,7 +22,11 @@ final class StateCopy {
         group.callReplica(replica -> group.callService(service -> {
             Snapshot snapshot = service.takeSnapshot();
             Map<Long, byte[]> commands = replica.getUncommittedCommands();
-            executor.execute(() -> callback.accept(build(group, snapshot, commands)));
+            executor.execute(() -> {
+                GroupService copy = build(group, snapshot, commands);
+                group.getLoop().execute(snapshot::release);
+                callback.accept(copy);
+            });
         }));
     }
 
