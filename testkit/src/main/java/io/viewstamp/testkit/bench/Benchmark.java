@@ -76,7 +76,9 @@ final class Benchmark {
             return meetsLimit;
         });
         Measurement best = passedByRate.get(capacity);
-        report.addField("capacity_ops_per_s", best == null ? 0 : Math.round(best.window().getAchievedOpsPerSecond()))
+        report.addField(
+                        "capacity_ops_per_s",
+                        best == null ? 0 : Math.round(best.window().getAchievedOpsPerSecond()))
                 .addField("saturated_ops_per_s", Math.round(saturatedRate));
         if (serverCoreCount > 0) {
             report.addField("server_core_count", serverCoreCount)
