@@ -224,6 +224,51 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void delayedAttemptHoldsBackFurtherCalls() {
+        for (int index = 0; index < 20; index++) {
+            startRead();
+        }
+        List<Exchange> delayed = a.takeAll(RANGE);
+        loop.advanceMillis(600);
+        for (int index = 0; index < 100; index++) {
+            startRead();
+        }
+        assertThat(a.takeAll(RANGE)).isEmpty();
+
+        delayed.forEach(read -> read.respond(createRange(1, false, createKeyValue("key", 1))));
+        assertThat(a.takeAll(RANGE)).hasSize(10);
+    }
+
+    @Test
+    void queueThatShedsCallsFailsNewOnesAtOnceUntilItHasDrained() {
+        Namespace limited = namespace.withTimeout(Duration.ofMillis(400));
+        startRead();
+        a.takeAll(RANGE).get(0).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
+        CompletableFuture<Optional<Entry>> late = limited.getAsync("key");
+        for (int index = 0; index < 4; index++) {
+            startRead();
+        }
+        loop.advanceMillis(200);
+        answerPendingReads();
+        assertThat(getError(late)).isInstanceOf(UnavailableException.class);
+
+        CompletableFuture<Optional<Entry>> refused = limited.getAsync("key");
+        loop.runDueTasks();
+        assertThat(getError(refused)).hasMessageContaining("overloaded");
+        CompletableFuture<Optional<Entry>> longerTimeout = namespace.getAsync("key");
+        for (int round = 0; round < 5; round++) {
+            answerPendingReads();
+        }
+        assertThat(longerTimeout).isCompleted();
+        lastRead = limited.getAsync("key");
+        answerRead(a);
+    }
+
+    private void answerPendingReads() {
+        a.takeAll(RANGE).forEach(read -> read.respond(createRange(1, false, createKeyValue("key", 1))));
+    }
+
+    @Test
     void pendingCallsAreBounded() {
         Namespace bounded = cluster.createBuilder().maxPendingCalls(1).build().getNamespace("default");
         lastRead = bounded.getAsync("key");

@@ -31,6 +31,11 @@ public final class Call implements Runnable, RequestTable.Receiver {
     /** True if the call counts toward the client's limit of pending calls. */
     boolean admitted;
 
+    /** When the call entered its queue, and the queue's count of successes at that time. */
+    long queuedNanos;
+
+    long successCountWhenQueued;
+
     /** The id of the attempt in flight, or 0. */
     long requestId;
     /** The start of the latest attempt. */

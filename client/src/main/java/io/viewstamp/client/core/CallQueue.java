@@ -3,17 +3,15 @@ package io.viewstamp.client.core;
 import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 
 import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls in send order, linked through their own fields, with flow control: OVERLOADED pauses the queue and halves the
- * number of calls in flight, and each success raises that number by one.
+ * Calls in send order, linked through their own fields, with flow control: a {@link SendWindow} limits the calls in
+ * flight, and OVERLOADED also pauses the queue.
  */
 final class CallQueue {
-    private static final int MAX_WINDOW = Limits.MAX_PENDING_WRITES_PER_CLIENT;
     private static final long INITIAL_OVERLOAD_DELAY_NANOS = 5 * MILLISECOND_NANOS;
     private static final long MAX_OVERLOAD_DELAY_NANOS = 500 * MILLISECOND_NANOS;
 
@@ -23,12 +21,17 @@ final class CallQueue {
     /** This call and all later ones wait to be sent. */
     private @Nullable Call nextUnsent;
 
+    private int callCount;
     private int inFlightCount;
-    private int window = MAX_WINDOW;
+    private SendWindow window = new SendWindow();
     private int overloadCount;
     private long pausedUntilNanos;
     /** A slowly decaying maximum of the durations of successful attempts. */
     private long roundTripNanos;
+
+    private long successCount;
+    /** The mean time between successes; 0 unless the queue has shed a call since it last had no unsent one. */
+    private long serviceIntervalNanos;
 
     @Nullable
     Call getHead() {
@@ -43,7 +46,10 @@ final class CallQueue {
         return inFlightCount;
     }
 
-    void add(Call call) {
+    void add(Call call, long nowNanos) {
+        callCount++;
+        call.queuedNanos = nowNanos;
+        call.successCountWhenQueued = successCount;
         call.queue = this;
         call.previous = tail;
         if (tail == null) {
@@ -60,6 +66,7 @@ final class CallQueue {
     }
 
     void remove(Call call) {
+        callCount--;
         if (call.requestId != 0) {
             inFlightCount--;
         }
@@ -84,7 +91,13 @@ final class CallQueue {
     /** Returns the next call that flow control permits, or null. Requests a wake-up for the end of a pause. */
     @Nullable
     Call peekSendable(ClientCore core, long nowNanos) {
-        if (nextUnsent == null || inFlightCount >= window) {
+        if (nextUnsent == null) {
+            return null;
+        }
+        if (head != null && head.requestId != 0) {
+            window.checkDelay(head.sentNanos, inFlightCount, nowNanos);
+        }
+        if (!window.hasRoom(inFlightCount)) {
             return null;
         }
         if (nowNanos < pausedUntilNanos) {
@@ -99,6 +112,27 @@ final class CallQueue {
         call.sentNanos = nowNanos;
         inFlightCount++;
         nextUnsent = call.next;
+        if (nextUnsent == null) {
+            serviceIntervalNanos = 0;
+        } else if (serviceIntervalNanos != 0) {
+            measureServiceInterval(call, nowNanos);
+        }
+    }
+
+    private void measureServiceInterval(Call call, long nowNanos) {
+        if (successCount > call.successCountWhenQueued) {
+            serviceIntervalNanos = (nowNanos - call.queuedNanos) / (successCount - call.successCountWhenQueued);
+        }
+    }
+
+    /**
+     * Returns true if the queue already sheds calls, and a new one would spend over a quarter of its timeout in it. Failing
+     * it at once costs no goodput, and the application does not hold a whole timeout's calls in memory.
+     */
+    boolean isTooLongFor(Call call, long nowNanos) {
+        return serviceIntervalNanos != 0
+                && nextUnsent != null
+                && (callCount - inFlightCount) * serviceIntervalNanos > (call.deadlineNanos - nowNanos) / 4;
     }
 
     void markAttemptEnded(Call call) {
@@ -126,6 +160,9 @@ final class CallQueue {
                 || (nextUnsent.requestNumber != 0 && nextUnsent != head)) {
             return List.of();
         }
+        if (window.isCongested(nowNanos)) {
+            measureServiceInterval(nextUnsent, nowNanos);
+        }
         List<Call> calls = new ArrayList<>();
         for (Call call = nextUnsent; call != null && call.deadlineNanos < minDeadlineNanos; call = call.next) {
             calls.add(call);
@@ -136,13 +173,14 @@ final class CallQueue {
     void recordSuccess(Call call, long nowNanos) {
         roundTripNanos = Math.max(nowNanos - call.sentNanos, roundTripNanos - roundTripNanos / 16);
         overloadCount = 0;
-        window = Math.min(window + 1, MAX_WINDOW);
+        successCount++;
+        window.recordSuccess(call.sentNanos, nowNanos);
     }
 
     /** All rejections during one pause count as one. */
     void recordOverload(ClientCore core, Failure failure, long nowNanos) {
         if (nowNanos >= pausedUntilNanos) {
-            window = Math.max(1, inFlightCount / 2);
+            window.recordRejection(inFlightCount, nowNanos);
             pausedUntilNanos = nowNanos
                     + Integer.toUnsignedLong(failure.getRetryDelayMillis()) * MILLISECOND_NANOS
                     + core.computeBackoffNanos(INITIAL_OVERLOAD_DELAY_NANOS, overloadCount++, MAX_OVERLOAD_DELAY_NANOS);
@@ -151,7 +189,8 @@ final class CallQueue {
 
     /** Forgets the load of the previous primary. */
     void resetFlowControl() {
-        window = MAX_WINDOW;
+        window = new SendWindow();
+        serviceIntervalNanos = 0;
         overloadCount = 0;
         pausedUntilNanos = 0;
         roundTripNanos = 0;

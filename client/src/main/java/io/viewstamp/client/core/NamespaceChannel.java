@@ -46,6 +46,7 @@ public final class NamespaceChannel {
     @SuppressWarnings("UnusedVariable") // Only its reachability matters.
     private @Nullable Object owner;
 
+    private @Nullable Failure overloadFailure;
     private boolean addedToCore;
     private boolean usedSinceSweep;
     private boolean registering;
@@ -99,16 +100,20 @@ public final class NamespaceChannel {
     }
 
     void startCall(Call call) {
+        long nowNanos = core.getNowNanos();
         if (core.isClosed()) {
             removeCall(call);
             call.completion.onFailure(Failures.CLIENT_CLOSED);
         } else if (call.pinnedGroupId != 0 && call.pinnedGroupId != getGroupId()) {
             removeCall(call);
             call.completion.onFailure(createGroupEndedFailure(call.pinnedGroupId));
+        } else if (call.admitted && getQueue(call).isTooLongFor(call, nowNanos)) {
+            removeCall(call);
+            call.completion.onFailure(getOverloadFailure());
         } else {
             addToCore();
-            enqueueCall(call);
-            sendCalls();
+            enqueueCall(call, nowNanos);
+            sendCalls(nowNanos);
         }
     }
 
@@ -136,7 +141,7 @@ public final class NamespaceChannel {
                 queue.remove(call);
                 call.deadlineNanos = NEVER;
                 call.pinnedGroupId = getGroupId();
-                establishedStreams.add(call);
+                establishedStreams.add(call, nowNanos);
             } else {
                 releaseAttempt(call, queue);
                 removeCall(call);
@@ -187,7 +192,7 @@ public final class NamespaceChannel {
             endAttempt(call);
             if (call.queue == establishedStreams) {
                 establishedStreams.remove(call);
-                openingStreams.add(call);
+                openingStreams.add(call, core.getNowNanos());
             }
         }
         for (CallQueue queue : List.of(renewals, reads, openingStreams, writes.getQueue())) {
@@ -284,13 +289,17 @@ public final class NamespaceChannel {
         }
     }
 
-    private void enqueueCall(Call call) {
-        switch (call.kind) {
-            case RENEWAL -> renewals.add(call);
-            case WRITE -> writes.getQueue().add(call);
-            case READ -> reads.add(call);
-            case STREAM -> openingStreams.add(call);
-        }
+    private CallQueue getQueue(Call call) {
+        return switch (call.kind) {
+            case RENEWAL -> renewals;
+            case WRITE -> writes.getQueue();
+            case READ -> reads;
+            case STREAM -> openingStreams;
+        };
+    }
+
+    private void enqueueCall(Call call, long nowNanos) {
+        getQueue(call).add(call, nowNanos);
         nextDeadlineNanos = Math.min(nextDeadlineNanos, call.deadlineNanos);
         core.wakeAt(nextDeadlineNanos);
     }
@@ -313,8 +322,10 @@ public final class NamespaceChannel {
                         failCalls(calls, failure);
                     }
                 });
-        enqueueCall(Call.createRead(this, writes::createRegistrationStep, completion)
-                .withDeadline(nowNanos + 10 * Durations.SECOND_NANOS));
+        enqueueCall(
+                Call.createRead(this, writes::createRegistrationStep, completion)
+                        .withDeadline(nowNanos + 10 * Durations.SECOND_NANOS),
+                nowNanos);
     }
 
     private void handleFailure(Call call, CallQueue queue, Failure failure, long nowNanos) {
@@ -361,7 +372,7 @@ public final class NamespaceChannel {
             writes.drainAndResend();
         } else {
             queue.remove(call);
-            enqueueCall(call);
+            enqueueCall(call, core.getNowNanos());
         }
     }
 
@@ -374,12 +385,17 @@ public final class NamespaceChannel {
     private void shedLateCalls(CallQueue queue, long nowNanos) {
         List<Call> lateCalls = queue.listLateCalls(nowNanos);
         if (!lateCalls.isEmpty()) {
-            failCalls(
-                    lateCalls,
-                    Failures.create(
-                            FailureCode.UNAVAILABLE,
-                            "namespace '" + name + "' is overloaded, and cannot answer within the timeout"));
+            failCalls(lateCalls, getOverloadFailure());
         }
+    }
+
+    private Failure getOverloadFailure() {
+        if (overloadFailure == null) {
+            overloadFailure = Failures.create(
+                    FailureCode.UNAVAILABLE,
+                    "namespace '" + name + "' is overloaded, and cannot answer within the timeout");
+        }
+        return overloadFailure;
     }
 
     private void expireCalls(long nowNanos) {
