@@ -4,8 +4,8 @@ import io.viewstamp.protocol.Request;
 
 /**
  * Bounds the weight of the open requests of one loop. Up to half the limit it admits everything. Beyond that it
- * divides that half evenly among the busy groups, and each group's part among its busy connections, and admits only
- * those within their share. Renewals have a reserve above the limit.
+ * divides that half evenly among the busy groups, and admits to those within their share. A group may exceed its share
+ * by half for connections that are within their part of it. Renewals have a reserve above the limit.
  */
 final class AdmissionControl {
     private static final int BYTES_PER_WEIGHT = 2048;
@@ -50,9 +50,9 @@ final class AdmissionControl {
             return openWeight < 2L * maxWeight && caller.openWeight < maxWeight;
         }
         long groupShare = maxWeight / 2 / Math.max(1, busyGroupCount);
-        return openWeight < maxWeight
-                && caller.group.openWeight <= groupShare + groupShare / 2
-                && caller.openWeight <= groupShare / Math.max(1, caller.group.busyCallerCount);
+        GroupAccount group = caller.group;
+        boolean callerWithinShare = caller.openWeight <= groupShare / Math.max(1, group.busyCallerCount);
+        return openWeight < maxWeight && group.openWeight <= groupShare + (callerWithinShare ? groupShare / 2 : 0);
     }
 
     /** Opens a request with a positive {@code weight}, and ends it with the negated one. */

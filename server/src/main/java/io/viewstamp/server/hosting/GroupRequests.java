@@ -13,25 +13,82 @@ import java.util.concurrent.TimeUnit;
  * Admits the requests to one local replica, and serves, redirects or parks each. A request is parked while the answer
  * is about to change, so a client learns the outcome of a view change at once and without polling. Writes have their
  * own queue, so reads and renewals do not wait for room in the log.
+ *
+ * <p>Each queue dispatches at most a quantum per loop iteration, and parks the rest. Every request on the loop takes
+ * several iterations, so their length must not depend on the backlog of the busiest group. Renewals are exempt.
  */
 final class GroupRequests {
+    /** A smaller quantum costs a busy group much of its throughput; see journal/overload.md. */
+    private static final int QUANTA_PER_ADMISSION_LIMIT = 16;
+
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
     private final long maxParkNanos;
+    private final int quantumWeight;
     private final AdmissionControl.GroupAccount account = new AdmissionControl.GroupAccount();
     private final Set<GroupCaller> callers = new LinkedHashSet<>();
-    private final ArrayDeque<ParkedRequest> parkedWrites = new ArrayDeque<>(0);
-    private final ArrayDeque<ParkedRequest> parkedReads = new ArrayDeque<>(0);
+    private final RequestQueue writes = new RequestQueue();
+    private final RequestQueue reads = new RequestQueue();
+    private final RequestQueue renewals = new RequestQueue();
+    private boolean resumeScheduled;
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
 
-    private record ParkedRequest(Request request, GroupCaller caller, long parkedNanos) {}
+    private record ParkedRequest(Request request, int weight, GroupCaller caller, long parkedNanos) {}
+
+    private final class RequestQueue {
+        private final ArrayDeque<ParkedRequest> parkedRequests = new ArrayDeque<>(0);
+        private long iterationNumber;
+        private int dispatchedWeight;
+
+        void add(Request request, int weight, GroupCaller caller) {
+            drain();
+            if (!parkedRequests.isEmpty() || !tryDispatchWithinQuantum(request, weight, caller, true)) {
+                parkedRequests.add(new ParkedRequest(
+                        request, weight, caller, replicaLoop.getLoop().getNanoTime()));
+            }
+        }
+
+        void drain() {
+            while (!parkedRequests.isEmpty() && checkQuantum()) {
+                ParkedRequest parked = parkedRequests.remove();
+                boolean mayPark = replicaLoop.getLoop().getNanoTime() - parked.parkedNanos < maxParkNanos;
+                if (parked.caller.isOpen(parked.request.getId())
+                        && !tryDispatchWithinQuantum(parked.request, parked.weight, parked.caller, mayPark)) {
+                    parkedRequests.addFirst(parked);
+                    return;
+                }
+            }
+        }
+
+        private boolean tryDispatchWithinQuantum(Request request, int weight, GroupCaller caller, boolean mayPark) {
+            boolean dispatched = checkQuantum() && tryDispatch(request, caller, mayPark);
+            dispatchedWeight += dispatched ? weight : 0;
+            return dispatched;
+        }
+
+        /** Returns false if this iteration's quantum is used up, and then schedules the next one. */
+        private boolean checkQuantum() {
+            long currentIteration = replicaLoop.getLoop().getIterationNumber();
+            if (iterationNumber != currentIteration) {
+                iterationNumber = currentIteration;
+                dispatchedWeight = 0;
+            }
+            if (dispatchedWeight < quantumWeight || this == renewals) {
+                return true;
+            }
+            scheduleResume();
+            return false;
+        }
+    }
 
     GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
         this.group = group;
         this.replicaLoop = replicaLoop;
         this.maxParkNanos =
                 TimeUnit.MILLISECONDS.toNanos(replicaLoop.getContext().options().maxParkMillis());
+        this.quantumWeight =
+                Math.ceilDiv(replicaLoop.getContext().options().maxOpenRequests(), QUANTA_PER_ADMISSION_LIMIT);
     }
 
     GroupCaller createCaller(RequestSource source) {
@@ -68,11 +125,8 @@ final class GroupRequests {
         if (request.hasLocatePrimary()) {
             group.callReplica(replica -> replica.probePrimary());
         }
-        ArrayDeque<ParkedRequest> queue = request.hasWrite() ? parkedWrites : parkedReads;
-        drainQueue(queue);
-        if (!queue.isEmpty() || !tryDispatch(request, caller, true)) {
-            queue.add(new ParkedRequest(request, caller, replicaLoop.getLoop().getNanoTime()));
-        }
+        RequestQueue queue = request.hasWrite() ? writes : AdmissionControl.isRenewal(request) ? renewals : reads;
+        queue.add(request, weight, caller);
     }
 
     private void onStreamControl(Request request, GroupCaller caller) {
@@ -82,7 +136,7 @@ final class GroupRequests {
         if (request.hasCancelStream()) {
             caller.finish(request.getId());
         }
-        drainQueue(parkedReads);
+        reads.drain();
         group.callServingService(service -> service.handle(request, caller));
     }
 
@@ -126,24 +180,26 @@ final class GroupRequests {
     }
 
     boolean hasParkedRequests() {
-        return !parkedWrites.isEmpty() || !parkedReads.isEmpty();
+        return !(writes.parkedRequests.isEmpty()
+                && reads.parkedRequests.isEmpty()
+                && renewals.parkedRequests.isEmpty());
     }
 
     /** Dispatches the parked requests that can proceed or have waited too long. */
     void resume() {
         awaitingPrimary = awaitingPrimary && group.isBetweenPrimaries();
-        drainQueue(parkedReads);
-        drainQueue(parkedWrites);
+        renewals.drain();
+        reads.drain();
+        writes.drain();
     }
 
-    private void drainQueue(ArrayDeque<ParkedRequest> queue) {
-        while (!queue.isEmpty()) {
-            ParkedRequest parked = queue.remove();
-            boolean mayPark = replicaLoop.getLoop().getNanoTime() - parked.parkedNanos < maxParkNanos;
-            if (parked.caller.isOpen(parked.request.getId()) && !tryDispatch(parked.request, parked.caller, mayPark)) {
-                queue.addFirst(parked);
-                return;
-            }
+    private void scheduleResume() {
+        if (!resumeScheduled) {
+            resumeScheduled = true;
+            replicaLoop.getLoop().runInNextIteration(() -> {
+                resumeScheduled = false;
+                resume();
+            });
         }
     }
 
@@ -164,8 +220,7 @@ final class GroupRequests {
 
     /** Ends every open request without the service's help, and so without knowing which writes reached the log. */
     void abortAll(String reason) {
-        parkedWrites.clear();
-        parkedReads.clear();
+        List.of(writes, reads, renewals).forEach(queue -> queue.parkedRequests.clear());
         for (GroupCaller caller : List.copyOf(callers)) {
             removeCaller(caller);
             caller.finishAll(requestId -> Failures.createFailure(

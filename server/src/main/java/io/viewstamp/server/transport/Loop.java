@@ -33,6 +33,7 @@ public final class Loop implements Executor {
     private final ArrayDeque<FramedChannel> unflushedChannels = new ArrayDeque<>();
     private final Outbox[] outboxes;
     private final AtomicLong startedTaskCount = new AtomicLong();
+    private long iterationNumber;
     private boolean iterationEndRequested;
     private volatile boolean stopped;
 
@@ -84,6 +85,11 @@ public final class Loop implements Executor {
         return startedTaskCount.getOpaque();
     }
 
+    /** Increases at the end of each iteration that had output or deferred tasks. */
+    public long getIterationNumber() {
+        return iterationNumber;
+    }
+
     public RandomGenerator getRandom() {
         return random;
     }
@@ -101,6 +107,11 @@ public final class Loop implements Executor {
     public void defer(Runnable task) {
         deferredTasks.add(task);
         requestIterationEnd();
+    }
+
+    /** Runs {@code task} once this iteration's output has been flushed and the network has been polled. */
+    public void runInNextIteration(Runnable task) {
+        defer(() -> schedule(0, task));
     }
 
     /** Runs {@code task} on {@code target}. All tasks of one iteration are handed over together, in order. */
@@ -195,6 +206,7 @@ public final class Loop implements Executor {
         while (!unflushedChannels.isEmpty()) {
             unflushedChannels.remove().flush();
         }
+        iterationNumber++;
         iterationEndRequested = false;
         if (!deferredTasks.isEmpty()) {
             schedule(0, this::requestIterationEnd);

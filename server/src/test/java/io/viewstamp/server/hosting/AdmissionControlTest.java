@@ -41,6 +41,16 @@ class AdmissionControlTest {
     }
 
     @Test
+    void groupWithinItsShareIsNotLimitedPerConnection() {
+        admitUntilRejected(new CallerAccount(new GroupAccount()), false);
+        GroupAccount quiet = new GroupAccount();
+        for (int index = 0; index < 100; index++) {
+            admission.addWeight(new CallerAccount(quiet), 1);
+        }
+        assertThat(admitUntilRejected(new CallerAccount(quiet), false)).isGreaterThanOrEqualTo(MAX_WEIGHT / 4 - 100);
+    }
+
+    @Test
     void renewalsHaveABoundedReserveAboveTheLimit() {
         int admittedCount = 0;
         for (int index = 0; index < MAX_WEIGHT; index++) {
