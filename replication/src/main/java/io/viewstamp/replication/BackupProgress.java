@@ -32,6 +32,9 @@ final class BackupProgress {
     private long commitNumber;
     private long waitingSinceMillis = NOT_WAITING;
 
+    /** Since when the backup has owed a sync while the failure detector reported its node. */
+    private long stalledSinceMillis = NOT_WAITING;
+
     BackupProgress(ReplicaContext context, String node) {
         this.context = context;
         this.node = node;
@@ -58,7 +61,12 @@ final class BackupProgress {
         waitingSinceMillis = NOT_WAITING;
     }
 
+    /** A backup with a stalled disk still answers, but must not count toward the quorum of a primary that cannot commit. */
     boolean isResponsive() {
+        if (stalledSinceMillis != NOT_WAITING
+                && context.clock.getMillisSince(stalledSinceMillis) >= Timeouts.BACKUP_SILENCE_MILLIS) {
+            return false;
+        }
         long timeoutMillis = context.host.isReachable(node)
                 ? Timeouts.BACKUP_SILENCE_MILLIS
                 : Timeouts.UNREACHABLE_BACKUP_SILENCE_MILLIS;
@@ -74,6 +82,9 @@ final class BackupProgress {
 
     void onPrepareOk(PrepareOk ok) {
         Invariants.requireAtMost("acknowledged opNumber", ok.receivedOpNumber(), "opNumber", state.getOpNumber());
+        if (ok.durableOpNumber() > durableOpNumber) {
+            stalledSinceMillis = NOT_WAITING;
+        }
         durableOpNumber = Math.max(durableOpNumber, ok.durableOpNumber());
         commitNumber = Math.max(commitNumber, ok.commitNumber());
         if (!joined || ok.resend() || ok.receivedOpNumber() > sentOpNumber) {
@@ -115,6 +126,14 @@ final class BackupProgress {
             send(new Commit(state.getCommitNumber(), sentOpNumber, state.log.getBaseOpNumber()));
         } else {
             sendStartView(state.getOpNumber());
+        }
+    }
+
+    void checkForStall() {
+        if (durableOpNumber == state.getOpNumber() || context.host.isReachable(node)) {
+            stalledSinceMillis = NOT_WAITING;
+        } else if (stalledSinceMillis == NOT_WAITING) {
+            stalledSinceMillis = context.clock.getMillis();
         }
     }
 

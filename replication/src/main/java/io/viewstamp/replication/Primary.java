@@ -128,6 +128,9 @@ final class Primary implements Role {
             serving = true;
             context.host.onServingChanged(true);
         }
+        if (reconfiguration != null && reconfiguration.barrierOpNumber != 0) {
+            proposeIfReady(reconfiguration);
+        }
     }
 
     @Override
@@ -149,6 +152,7 @@ final class Primary implements Role {
         int reachableCount = 1;
         for (BackupProgress backup : backups) {
             backup.retransmit();
+            backup.checkForStall();
             responsiveCount += backup.isResponsive() ? 1 : 0;
             reachableCount += context.host.isReachable(backup.node) ? 1 : 0;
         }
@@ -231,8 +235,24 @@ final class Primary implements Role {
         }
     }
 
+    /**
+     * A member that failed a moment ago still looks caught up, and the next configuration may need it for a quorum that
+     * the current one has without it. So a quorum of the next configuration must first sync a new entry.
+     */
     private void proposeIfReady(ReconfigurationRequest request) {
-        Configuration next = epochEnding ? null : request.buildIfReady(getCaughtUpBackups());
+        if (epochEnding || request.buildIfReady(getCaughtUpBackups(), true) == null) {
+            request.barrierOpNumber = 0;
+            return;
+        }
+        if (request.barrierOpNumber == 0) {
+            state.append(LogEntries.createNoOp());
+            request.barrierOpNumber = state.getOpNumber();
+        }
+        List<String> syncedBackups = backups.stream()
+                .filter(backup -> backup.isCaughtUp() && backup.getDurableOpNumber() >= request.barrierOpNumber)
+                .map(backup -> backup.node)
+                .toList();
+        Configuration next = request.buildIfReady(syncedBackups, state.getDurableOpNumber() >= request.barrierOpNumber);
         if (next != null) {
             epochEnding = true;
             state.append(LogEntries.createReconfiguration(next));

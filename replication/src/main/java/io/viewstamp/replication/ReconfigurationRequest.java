@@ -19,6 +19,9 @@ final class ReconfigurationRequest {
     private final Map<String, LearnerPosition> learners = new HashMap<>();
     private long renewedMillis;
 
+    /** The no-op that a quorum of the next configuration must sync first; 0 while the request is not ready. */
+    long barrierOpNumber;
+
     ReconfigurationRequest(ReplicaContext context, List<String> members) {
         this.context = context;
         this.members = List.copyOf(members);
@@ -56,7 +59,7 @@ final class ReconfigurationRequest {
 
     /** Returns the next configuration once every learner, and a quorum of that configuration, is caught up. */
     @Nullable
-    Configuration buildIfReady(List<String> caughtUpBackups) {
+    Configuration buildIfReady(List<String> caughtUpBackups, boolean primaryCaughtUp) {
         List<String> current = context.getMembers();
         // The first member is the first primary: this replica if it stays, or else an up-to-date backup.
         var ordered = new ArrayList<>(members);
@@ -68,7 +71,7 @@ final class ReconfigurationRequest {
             LearnerPosition learner = learners.get(node);
             if (current.contains(node)) {
                 incarnations.add(context.metadata.incarnations[current.indexOf(node)]);
-                readyCount += node.equals(context.self) || caughtUpBackups.contains(node) ? 1 : 0;
+                readyCount += (node.equals(context.self) ? primaryCaughtUp : caughtUpBackups.contains(node)) ? 1 : 0;
             } else if (learner != null && isCaughtUp(learner)) {
                 incarnations.add(learner.incarnation());
                 readyCount++;

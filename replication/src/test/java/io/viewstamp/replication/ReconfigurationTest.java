@@ -37,6 +37,17 @@ class ReconfigurationTest extends ScriptedGroupTest {
     }
 
     @Test
+    void doesNotShrinkToMembersWhoseFailureIsNotYetDetected() {
+        group.reconfigure("A", "B", "C", "D", "E");
+        b.paused = true;
+        c.paused = true;
+        group.requestMembers("A", "B", "C");
+        group.run(1_000);
+        group.commit("w");
+        assertThat(a.replica.getConfiguration().members()).hasSize(5);
+    }
+
+    @Test
     void rejectsAStepOfTwoSwaps() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> a.replica.requestReconfiguration(0, List.of("A", "D", "E")));

@@ -48,6 +48,9 @@ final class TestGroup {
     /** Directed links, such as "A>B", that lose everything. The failure detector sees them. */
     final List<String> cutLinks = new ArrayList<>();
 
+    /** Nodes that the failure detector reports although their messages arrive, as it does for a stalled disk. */
+    final List<String> reportedNodes = new ArrayList<>();
+
     TestGroup(long seed, String... members) {
         random = new SplittableRandom(seed);
         initial = Configuration.createInitial(List.of(members));
@@ -78,7 +81,7 @@ final class TestGroup {
     }
 
     boolean isReachable(String observer, String node) {
-        return getNode(node).isRunning() && !cutLinks.contains(node + ">" + observer);
+        return getNode(node).isRunning() && !cutLinks.contains(node + ">" + observer) && !reportedNodes.contains(node);
     }
 
     void isolate(String name) {

@@ -104,6 +104,19 @@ class ViewChangeTest extends ScriptedGroupTest {
     }
 
     @Test
+    void primaryWhoseQuorumNeedsAStalledDiskStepsDown() {
+        group.reconfigure("A", "B", "C", "D", "E");
+        group.cutLinks.addAll(List.of("C>A", "D>A", "A>C", "A>D"));
+        group.getNode("E").diskStalled = true;
+        group.reportedNodes.add("E");
+        group.submit(a, "blocked");
+        group.run(5_000);
+
+        assertThat(a.serving).isFalse();
+        group.commit("w");
+    }
+
+    @Test
     void isolatedMemberDoesNotKeepRaisingItsView() {
         group.isolate("A");
         group.run(60_000);
