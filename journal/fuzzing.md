@@ -43,7 +43,8 @@ are decoded but not delivered to a replica, which trusts its peers.
 
 Each has a stored input. Reading the code beside them showed two more: a snapshot whose elections name an absent session
 or hold threw an unchecked exception, and a restore with `backup_revision` at its upper limit committed an activation that
-the group refuses.
+the group refuses. `SnapshotTest` and `DisasterRecoveryTest` script these two. The first also has the stored input
+`grant-without-a-candidate`, which a search of seeded random inputs found.
 
 ## What failed
 

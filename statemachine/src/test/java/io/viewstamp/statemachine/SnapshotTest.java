@@ -13,7 +13,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.statemachine.format.SnapshotHeader;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Random;
@@ -84,6 +86,23 @@ class SnapshotTest {
             InputStream input = new ByteArrayInputStream(snapshot, 0, length);
             assertThatThrownBy(() -> NamespaceService.restore(group, input)).isInstanceOf(IOException.class);
         }
+    }
+
+    @Test
+    void candidateWithoutASessionIsRefused() throws IOException {
+        byte[] valid = TestGroup.serializeSnapshot(group.primary.takeSnapshot());
+        int headerOffset = 2 * Integer.BYTES;
+        InputStream rest = new ByteArrayInputStream(valid, headerOffset, valid.length - headerOffset);
+        SnapshotHeader.Builder header = SnapshotHeader.parseDelimitedFrom(rest).toBuilder();
+        header.addElectionsBuilder().setName("leader").addCandidatesBuilder().setSessionId(7);
+        ByteArrayOutputStream damaged = new ByteArrayOutputStream();
+        damaged.write(valid, 0, headerOffset);
+        header.build().writeDelimitedTo(damaged);
+        rest.transferTo(damaged);
+
+        assertThatThrownBy(() -> NamespaceService.restore(group, new ByteArrayInputStream(damaged.toByteArray())))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("contradict");
     }
 
     @Test
