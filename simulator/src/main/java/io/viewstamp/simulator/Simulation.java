@@ -13,16 +13,20 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run, determined by its seed. It sets up a cluster and injects faults under load. Then it requires progress, first
- * without faults and then with one node disabled or declared lost, and in some runs refusal after more than f
- * losses. Finally it checks the clients' history.
+ * without faults and then with a faulty minority or a node declared lost, and in some runs refusal after more than
+ * f losses. Finally it checks the clients' history.
  */
 public final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
+
+    /** The longest time without faults from one member's acknowledgement of an entry until another's arrives. */
+    private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100 * Scheduler.MILLISECOND;
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -88,22 +92,55 @@ public final class Simulation {
 
         workload.resetProgress();
         awaitProgress("recovery", workload::listMissingRecovery);
-        // No fault is pending and every member has recovered, so each group has a majority without any one node.
-        long outageNanos = 3 * PROGRESS_TIMEOUT_NANOS;
-        String lostNode = Randomness.drawPercent(random, 25) ? faults.destroyOneNode(outageNanos) : null;
-        if (lostNode == null) {
-            faults.disableOneNode(outageNanos);
-        } else {
-            workload.declareLost(lostNode);
+        if (Randomness.drawPercent(random, 10)) {
+            checkReturnAfterDeclaredLoss();
         }
-        workload.resetProgress();
-        awaitProgress("one node disabled", workload::listMissingProgress);
+        if (!checkProgressUnderLastingFaults()) {
+            scheduler.incrementCounter("liveness.majority_lost_by_reconfiguration");
+            checkHistory();
+            return;
+        }
         workload.startFinalReads();
         awaitProgress("final reads", workload::listMissingReads);
         if (Randomness.drawPercent(random, 20)) {
             checkRefusalAfterExcessLoss();
         }
         checkHistory();
+    }
+
+    /**
+     * Starts when no fault is pending and every member has recovered. Returns false if the faults hit a majority of a
+     * configuration that was already being proposed, which no protocol can prevent.
+     */
+    private boolean checkProgressUnderLastingFaults() {
+        long outageNanos = 3 * PROGRESS_TIMEOUT_NANOS;
+        long proposalEndNanos = scheduler.getNowNanos() + MAX_ACKNOWLEDGEMENT_DELAY_NANOS;
+        List<Long> groupIds =
+                workload.getNamespaces().stream().map(workload::getGroupId).toList();
+        String lostNode = Randomness.drawPercent(random, 25) ? faults.destroyOneNode(outageNanos) : null;
+        List<String> minority = lostNode == null ? faults.disableMinority(groupIds, outageNanos) : List.of();
+        if (lostNode != null) {
+            workload.declareLost(lostNode, outageNanos);
+        }
+        BooleanSupplier majorityLost = () -> groupIds.stream()
+                .anyMatch(groupId -> cluster.getMonitor().wasReconfiguredTo(groupId, minority, proposalEndNanos));
+        workload.resetProgress();
+        awaitProgress("lasting faults", () -> majorityLost.getAsBoolean() ? List.of() : workload.listMissingProgress());
+        return !majorityLost.getAsBoolean();
+    }
+
+    /** A node that was declared lost returns with its state. It must not vote with that state, and must recover. */
+    private void checkReturnAfterDeclaredLoss() {
+        long absenceNanos = random.nextLong(4, 20) * Scheduler.SECOND;
+        String node = faults.suspendOneNode(absenceNanos);
+        if (node != null) {
+            workload.declareLost(node, absenceNanos);
+            // A declaration that is still in progress must not overtake the resumption.
+            scheduler.runFor(absenceNanos + Workload.ADMIN_TIMEOUT.toNanos());
+            workload.resumeNode(node);
+            workload.resetProgress();
+            awaitProgress("return of a lost node", workload::listMissingRecovery);
+        }
     }
 
     /** With f+1 disks of a group wiped, no read of it may succeed unless a reconfiguration had already saved it. */

@@ -22,6 +22,17 @@ import org.jspecify.annotations.Nullable;
  * enables a random subset of the faults, so that frequent ones do not mask the others. Every fault ends by itself.
  */
 public final class FaultInjector {
+    private static final List<Fault> LASTING_FAULTS = List.of(
+            Fault.KILL,
+            Fault.REBOOT,
+            Fault.PAUSE,
+            Fault.THREAD_STALL,
+            Fault.DISK_STALL,
+            Fault.DISK_FULL,
+            Fault.ISOLATION,
+            Fault.ONE_WAY_PARTITION,
+            Fault.PARTIAL_PARTITION);
+
     private final Cluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
@@ -102,12 +113,71 @@ public final class FaultInjector {
         return Math.max(0, lastFaultEndNanos - scheduler.getNowNanos());
     }
 
-    /** Kills, pauses or isolates one node for {@code durationNanos}. Every group must tolerate that. */
-    public void disableOneNode(long durationNanos) {
-        Machine machine = drawElement(random, cluster.getMachines());
-        Fault fault =
-                drawElement(random, List.of(Fault.KILL, Fault.REBOOT, Fault.PAUSE, Fault.ISOLATION, Fault.DISK_STALL));
-        injectFault(fault, machine, durationNanos);
+    /**
+     * Gives each of up to three nodes a fault for {@code durationNanos}. The other nodes stay connected with each other
+     * and with the clients, and hold a majority of each of {@code groupIds}, so these groups must make progress.
+     * Returns the faulty nodes.
+     */
+    public List<String> disableMinority(List<Long> groupIds, long durationNanos) {
+        int maxNodeCount = random.nextInt(1, 4);
+        List<String> minority = new ArrayList<>();
+        for (String node : drawElements(
+                random, cluster.getNodeNames(), cluster.getNodeNames().size())) {
+            minority.add(node);
+            boolean tolerated = minority.size() == 1
+                    || groupIds.stream().allMatch(id -> cluster.getMonitor().hasMajorityWithout(id, minority));
+            if (!tolerated || minority.size() > maxNodeCount) {
+                minority.removeLast();
+            }
+        }
+        for (long groupId : groupIds) {
+            List<String> members =
+                    cluster.getMonitor().getLatestConfiguration(groupId).members();
+            long faultyCount = members.stream().filter(minority::contains).count();
+            scheduler.incrementCounter("liveness.faulty_members." + faultyCount + "_of_" + members.size());
+        }
+        minority.forEach(node -> injectLastingFault(getMachine(node), durationNanos));
+        return minority;
+    }
+
+    private void injectLastingFault(Machine machine, long durationNanos) {
+        Fault fault = drawElement(random, LASTING_FAULTS);
+        String node = machine.getName();
+        scheduler.incrementCounter("liveness.fault." + fault);
+        if (fault == Fault.ONE_WAY_PARTITION) {
+            boolean outbound = random.nextBoolean();
+            scheduler.printTrace("FAULT block the links " + (outbound ? "from " : "to ") + node);
+            for (String host : random.nextBoolean() ? hosts : cluster.getNodeNames()) {
+                if (!host.equals(node)) {
+                    network.blockLink(outbound ? node : host, outbound ? host : node, durationNanos);
+                }
+            }
+        } else if (fault == Fault.PARTIAL_PARTITION) {
+            // Nodes forward no requests, so a client that is cut off from a working primary cannot make progress.
+            for (String peer : cluster.getNodeNames()) {
+                if (!peer.equals(node) && random.nextBoolean()) {
+                    boolean outbound = random.nextBoolean();
+                    blockTracedLink(outbound ? node : peer, outbound ? peer : node, durationNanos);
+                }
+            }
+        } else {
+            injectFault(fault, machine, durationNanos);
+        }
+    }
+
+    /**
+     * Makes one node absent for {@code durationNanos} without destroying it, and reboots some others. Once an operator
+     * has declared it lost, it returns as a superseded incarnation. Returns its name, or null if a loss would exceed f.
+     */
+    public @Nullable String suspendOneNode(long durationNanos) {
+        Machine absent = drawLostMachine();
+        if (absent == null) {
+            return null;
+        }
+        absent.allowExit();
+        injectFault(drawElement(random, List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATION)), absent, durationNanos);
+        rebootOtherMachines(absent);
+        return absent.getName();
     }
 
     /**
@@ -115,20 +185,37 @@ public final class FaultInjector {
      * declare the loss. Returns the node's name, or null if the loss would exceed f.
      */
     public @Nullable String destroyOneNode(long durationNanos) {
-        Machine lost = drawElement(random, cluster.getMachines());
-        if (!lost.isRunning() || !cluster.getMonitor().getLossBudget().tryAddLoss(lost.getName(), groupsMayShrink)) {
+        Machine lost = drawLostMachine();
+        if (lost == null) {
             return null;
         }
         scheduler.incrementCounter("fault.NODE_DESTRUCTION");
         lost.stop(true, durationNanos);
         lost.getDisk().wipe();
+        rebootOtherMachines(lost);
+        return lost.getName();
+    }
+
+    private @Nullable Machine drawLostMachine() {
+        Machine lost = drawElement(random, cluster.getMachines());
+        return lost.isRunning() && cluster.getMonitor().getLossBudget().tryAddLoss(lost.getName(), groupsMayShrink)
+                ? lost
+                : null;
+    }
+
+    private void rebootOtherMachines(Machine excluded) {
         for (Machine machine : drawElements(
                 random,
                 cluster.getMachines(),
                 random.nextInt(cluster.getMachines().size() + 1))) {
-            injectFault(Fault.REBOOT, machine, drawMillisAsNanos(random, 20, 2000));
+            if (!machine.equals(excluded)) {
+                injectFault(Fault.REBOOT, machine, drawMillisAsNanos(random, 20, 2000));
+            }
         }
-        return lost.getName();
+    }
+
+    private Machine getMachine(String node) {
+        return cluster.getMachines().get(cluster.getNodeNames().indexOf(node));
     }
 
     /** Wipes the disks of {@code nodes} regardless of the bound on losses. Those that were running restart. */
@@ -157,7 +244,7 @@ public final class FaultInjector {
 
     private void triggerFault(String node, int permille) {
         if (active && random.nextInt(1000) < permille) {
-            Machine machine = cluster.getMachines().get(cluster.getNodeNames().indexOf(node));
+            Machine machine = getMachine(node);
             scheduler.schedule(
                     drawLogUniform(random, 10, 50_000) * Scheduler.MICROSECOND, () -> injectRandomFault(machine));
         }
@@ -275,11 +362,15 @@ public final class FaultInjector {
     private void blockSomeLinks(String node, long durationNanos) {
         for (String host : drawElements(random, hosts, random.nextInt(1, 4))) {
             if (!host.equals(node)) {
-                boolean bothWays = random.nextBoolean();
-                scheduler.printTrace("block " + node + (bothWays ? " <-> " : " -> ") + host);
-                blockLink(node, host, bothWays, durationNanos);
+                blockTracedLink(node, host, durationNanos);
             }
         }
+    }
+
+    private void blockTracedLink(String source, String target, long durationNanos) {
+        boolean bothWays = random.nextBoolean();
+        scheduler.printTrace("FAULT block " + source + (bothWays ? " <-> " : " -> ") + target);
+        blockLink(source, target, bothWays, durationNanos);
     }
 
     private void blockLink(String source, String target, boolean bothWays, long durationNanos) {

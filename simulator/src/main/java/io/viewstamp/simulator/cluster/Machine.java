@@ -24,6 +24,7 @@ final class Machine {
     private final SplittableRandom random;
     private final SimulatedDisk disk;
     private @Nullable Instance instance;
+    private boolean exitAllowed;
 
     private record Instance(SimulatedProcess process, SimulatedNodeRuntime runtime, Node node) {}
 
@@ -72,12 +73,28 @@ final class Machine {
                 runtime,
                 cluster.getMonitor().createObserver(process));
         instance = new Instance(process, runtime, node);
+        if (exitAllowed) {
+            allowExit();
+        }
         // A node that cannot open its disk at the first attempt exits, and its supervisor starts it again.
         onCompletion(node.start(), process, failed -> {
             if (failed) {
                 stop(false, Scheduler.SECOND);
             }
         });
+    }
+
+    /** From now on the node may exit as superseded, and its supervisor then starts it again. */
+    void allowExit() {
+        exitAllowed = true;
+        SimulatedProcess process = getProcess();
+        getRuntime()
+                .setExitHandler(() -> scheduler.schedule(0, () -> {
+                    if (process.isAlive()) {
+                        scheduler.incrementCounter("node.exited_as_superseded");
+                        stop(false, Scheduler.SECOND);
+                    }
+                }));
     }
 
     /** Ends the process at once, and starts another after {@code downtimeNanos}. */

@@ -64,6 +64,11 @@ final class ProtocolInvariants {
         return null;
     }
 
+    /** A superseded replica may stop before its recovering status is durable, and then resumes its earlier state. */
+    void forgetRecovery(String node) {
+        epochs.values().forEach(epoch -> epoch.minRecoveredViews.remove(node));
+    }
+
     private static void recordReport(Epoch epoch, String node, @Nullable ReplicaReport previous, ReplicaReport report) {
         Configuration configuration = report.configuration();
         if (report.serving()) {

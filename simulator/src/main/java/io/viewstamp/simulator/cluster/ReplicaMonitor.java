@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Observes every replica, and checks after each step that the members of a group agree. */
@@ -32,6 +34,8 @@ public final class ReplicaMonitor {
         final Map<Long, byte[]> commandsByOpNumber = new HashMap<>();
         final TreeMap<Long, Configuration> configurationsByEpoch = new TreeMap<>();
         final Map<String, ReplicaReport> reportsByNode = new TreeMap<>();
+        final Set<String> supersededNodes = new TreeSet<>();
+        long lastProposalNanos;
         final ProtocolInvariants invariants = new ProtocolInvariants();
     }
 
@@ -56,6 +60,26 @@ public final class ReplicaMonitor {
 
     public Configuration getLatestConfiguration(long groupId) {
         return getGroup(groupId).configurationsByEpoch.lastEntry().getValue();
+    }
+
+    /** Returns true if the group keeps a majority without {@code nodes}, also once its learners have joined. */
+    boolean hasMajorityWithout(long groupId, List<String> nodes) {
+        Configuration latest = getLatestConfiguration(groupId);
+        long affectedCount = nodes.stream()
+                .filter(node -> {
+                    ReplicaReport report = getGroup(groupId).reportsByNode.get(node);
+                    return latest.members().contains(node)
+                            || (report != null && report.status() == ReplicaStatus.LEARNER);
+                })
+                .count();
+        return affectedCount < latest.getQuorumSize();
+    }
+
+    /** Returns true if a reconfiguration that was proposed until {@code endNanos} gave {@code nodes} the majority. */
+    public boolean wasReconfiguredTo(long groupId, List<String> nodes, long endNanos) {
+        Configuration latest = getLatestConfiguration(groupId);
+        return getGroup(groupId).lastProposalNanos <= endNanos
+                && latest.members().stream().filter(nodes::contains).count() >= latest.getQuorumSize();
     }
 
     /** Describes the members of the group's latest epoch that are not normal in it; empty if there is none. */
@@ -98,7 +122,12 @@ public final class ReplicaMonitor {
     }
 
     void onNodeStopped(String node) {
-        groups.values().forEach(group -> group.reportsByNode.remove(node));
+        for (Group group : groups.values()) {
+            group.reportsByNode.remove(node);
+            if (group.supersededNodes.remove(node)) {
+                group.invariants.forgetRecovery(node);
+            }
+        }
     }
 
     /** Fails the run unless the disk injected {@code failure}. */
@@ -180,6 +209,9 @@ public final class ReplicaMonitor {
                     lastOpNumbersByGroup.remove(groupId);
                 } else if (event == ProtocolEvent.RECONFIGURATION_PROPOSED) {
                     lossBudget.onReconfigurationProposed(groupId);
+                    getGroup(groupId).lastProposalNanos = scheduler.getNowNanos();
+                } else if (event == ProtocolEvent.INCARNATION_SUPERSEDED) {
+                    getGroup(groupId).supersededNodes.add(node);
                 }
                 if (scheduler.isTracing()) {
                     scheduler.printTrace("group " + groupId + " " + event);

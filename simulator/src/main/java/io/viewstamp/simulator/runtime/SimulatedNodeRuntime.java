@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The environment of one node process. Its wall clock is wrong by up to a minute, differently in each process. */
 public final class SimulatedNodeRuntime implements NodeRuntime, Network {
@@ -24,6 +25,7 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
     private final SimulatedLoop backgroundThread;
     private final SimulatedLoop blockingThread;
     private final long wallClockOffsetMicros;
+    private @Nullable Runnable exitHandler;
 
     public SimulatedNodeRuntime(SimulatedProcess process, SimulatedNetwork network, int replicaLoopCount) {
         this.process = process;
@@ -89,10 +91,18 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
         return blockingThread;
     }
 
-    /** No simulated fault justifies an exit: a host never runs two processes of one node. */
+    /** Without a handler, an exit fails the run. */
+    public void setExitHandler(Runnable handler) {
+        exitHandler = handler;
+    }
+
     @Override
     public void exitProcess(String message) {
-        process.getScheduler().reportFailure(new AssertionError(process.getHost() + " exited: " + message));
+        if (exitHandler == null) {
+            process.getScheduler().reportFailure(new AssertionError(process.getHost() + " exited: " + message));
+        } else {
+            exitHandler.run();
+        }
     }
 
     @Override

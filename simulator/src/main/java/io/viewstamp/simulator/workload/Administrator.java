@@ -32,6 +32,7 @@ final class Administrator {
     private final long maxIntervalMillis;
     private boolean initialized;
     private boolean active;
+    private boolean resuming;
 
     private enum Command {
         RECREATE,
@@ -82,11 +83,26 @@ final class Administrator {
         });
     }
 
-    /** Repeats the declaration, as an operator would, because it reaches only the members that are up. */
-    void declareLost(String node) {
+    /** Repeats the declaration until {@code endNanos}, because it reaches only the members that are up. */
+    void declareLost(String node, long endNanos) {
+        if (process.scheduler.getNowNanos() >= endNanos) {
+            return;
+        }
         sendCountedRequest(AdminRequest.newBuilder()
                 .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node).setLost(true)));
-        process.scheduleTask(1000, 4000, () -> declareLost(node));
+        process.scheduleTask(1000, 4000, () -> declareLost(node, endNanos));
+    }
+
+    /** Lets a removed node accept replicas and count toward a majority of nodes again. */
+    void resumeNode(String node) {
+        AdminRequest.Builder request =
+                AdminRequest.newBuilder().setResumeNode(NodeName.newBuilder().setNode(node));
+        resuming = true;
+        process.retryCall(() -> sendRequest(request), _ -> resuming = false);
+    }
+
+    boolean isResuming() {
+        return resuming;
     }
 
     int drawReplicaCount() {

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 
 /** All clients of a run. A {@code listMissing} method describes what a phase still waits for. */
 public final class Workload {
+    public static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(8);
+
     private static final String ADMIN_HOST = "admin";
     private static final String FINAL_NAMESPACE = "final";
     private static final long SAMPLE_INTERVAL_NANOS = 10 * Scheduler.MILLISECOND;
@@ -42,7 +44,7 @@ public final class Workload {
         this.random = random;
         recorder = new Recorder(scheduler);
         administrator = new Administrator(
-                new ClientProcess(cluster, ADMIN_HOST, Duration.ofSeconds(8), random.split()), cluster.getNodeNames());
+                new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()), cluster.getNodeNames());
         namespaces = createNames("ns", random.nextInt(1, 4));
         workerHosts = createNames("w", random.nextInt(2, 5));
     }
@@ -163,8 +165,12 @@ public final class Workload {
         administrator.createNamespace(FINAL_NAMESPACE, 3);
     }
 
-    public void declareLost(String node) {
-        administrator.declareLost(node);
+    public void declareLost(String node, long durationNanos) {
+        administrator.declareLost(node, scheduler.getNowNanos() + durationNanos);
+    }
+
+    public void resumeNode(String node) {
+        administrator.resumeNode(node);
     }
 
     /** From now on, only later writes, events and grants count as progress. */
@@ -192,6 +198,9 @@ public final class Workload {
     public List<String> listMissingRecovery() {
         List<String> missing = listMissingProgress();
         missing.addAll(listMissingCreations(List.of(FINAL_NAMESPACE)));
+        if (administrator.isResuming()) {
+            missing.add("the resumption of a removed node");
+        }
         workers.forEach(worker -> missing.addAll(worker.listMissingTransientProgress(progressStartNanos)));
         for (long groupId : administrator.getGroupIdsByNamespace().values()) {
             missing.addAll(cluster.getMonitor().listUnrecoveredMembers(groupId));
