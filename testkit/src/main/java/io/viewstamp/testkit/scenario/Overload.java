@@ -13,15 +13,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Measures the peak goodput of nodes that have one core each, and then offers three times as much: first to all
+ * Measures the peak goodput of nodes that have one core each, and then offers over three times as much: first to all
  * namespaces, then to one. Goodput is the rate of operations that succeed within their timeout.
  */
 final class Overload implements Scenario {
     private static final Logger LOG = LoggerFactory.getLogger(Overload.class);
     private static final double OVERLOAD_FACTOR = 3;
+    /** Keeps the load at the overload factor if the goodput under it exceeds the measured peak a little. */
+    private static final double LOAD_MARGIN_FACTOR = 1.15;
+
     private static final double PEAK_PROBE_FACTOR = 1.5;
-    private static final int MAX_PEAK_PROBE_COUNT = 4;
-    private static final double SATURATED_SUCCESS_FRACTION = 0.85;
+    private static final int MAX_PEAK_PROBE_COUNT = 7;
     private static final double MIN_GOODPUT_FRACTION = 0.8;
     /** The load beside the hot namespace and after the overload, as a fraction of the peak. */
     private static final double NORMAL_LOAD_FRACTION = 0.25;
@@ -99,22 +101,27 @@ final class Overload implements Scenario {
         run.load.startSaturatingLoad();
         // The JIT compiler shares the node's single core, and takes a part of it for about half a minute.
         double peakRate = measureRateAndStop(run, run.size.choose(Duration.ofSeconds(25), Duration.ZERO));
-        // An open loop forms larger batches, and can exceed the closed loop's rate.
-        for (int step = run.size.choose(MAX_PEAK_PROBE_COUNT, 1); step > 0; step--) {
-            double offeredRate = PEAK_PROBE_FACTOR * peakRate;
+        // Goodput keeps rising after the first failures, as batches grow and the less busy nodes saturate too. So the
+        // probes cover the whole range up to the overload.
+        double offeredRate = peakRate;
+        for (int step = run.size.choose(MAX_PEAK_PROBE_COUNT, 1);
+                step > 0 && offeredRate < OVERLOAD_FACTOR * peakRate;
+                step--) {
+            offeredRate = Math.min(PEAK_PROBE_FACTOR * offeredRate, getOverloadRate(peakRate));
             run.load.startLoad(offeredRate / workloadOpsPerSecond);
             double achievedRate = measureRateAndStop(run, run.size.choose(Duration.ofSeconds(3), Duration.ZERO));
             LOG.info("{} of {} operations/s succeeded", Math.round(achievedRate), Math.round(offeredRate));
             peakRate = Math.max(peakRate, achievedRate);
-            if (achievedRate < SATURATED_SUCCESS_FRACTION * offeredRate) {
-                break;
-            }
         }
         run.report.addField("peak_goodput_ops_per_s", Math.round(peakRate));
         if (peakRate == 0) {
             throw new IllegalStateException("no operation succeeded under the saturating load");
         }
         return peakRate;
+    }
+
+    private static double getOverloadRate(double peakRate) {
+        return LOAD_MARGIN_FACTOR * OVERLOAD_FACTOR * peakRate;
     }
 
     private double measureRateAndStop(ScenarioRun run, Duration warmUp) throws InterruptedException {
@@ -125,7 +132,7 @@ final class Overload implements Scenario {
 
     private void overloadAllNamespaces(ScenarioRun run, double peakRate) throws InterruptedException {
         LOG.info("overload of all namespaces");
-        run.load.startLoad(OVERLOAD_FACTOR * peakRate / workloadOpsPerSecond);
+        run.load.startLoad(getOverloadRate(peakRate) / workloadOpsPerSecond);
         Window window = holdOverload(run);
         run.evaluateAfterLoad(() -> checkGoodput(run, window.measure(run, _ -> true), peakRate));
     }
@@ -136,7 +143,7 @@ final class Overload implements Scenario {
         run.load.changeRate(NORMAL_LOAD_FRACTION * peakRate / workloadOpsPerSecond);
         run.load.changeNamespaceRate(
                 hot,
-                OVERLOAD_FACTOR * peakRate / run.load.getNamespaces().getFirst().opsPerSecond());
+                getOverloadRate(peakRate) / run.load.getNamespaces().getFirst().opsPerSecond());
         Window window = holdOverload(run);
         run.evaluateAfterLoad(() -> {
             WindowStatistics hotWindow = window.measure(run, hot::equals);
@@ -170,7 +177,11 @@ final class Overload implements Scenario {
     private static void checkGoodput(ScenarioRun run, WindowStatistics window, double peakRate) {
         reportOverload(run, "overload", window);
         double fraction = window.getAchievedOpsPerSecond() / peakRate;
-        run.report.addDecimal("overload_goodput_fraction", fraction);
+        double loadFactor = window.getOfferedOpsPerSecond() / Math.max(peakRate, window.getAchievedOpsPerSecond());
+        run.report.addDecimal("overload_goodput_fraction", fraction).addDecimal("overload_load_factor", loadFactor);
+        run.checks.checkTiming(
+                loadFactor >= OVERLOAD_FACTOR,
+                "overload_load_factor=%.2f is below %.0f".formatted(loadFactor, OVERLOAD_FACTOR));
         run.checks.checkTiming(
                 fraction >= MIN_GOODPUT_FRACTION,
                 "overload_goodput_fraction=%.2f is below %.2f".formatted(fraction, MIN_GOODPUT_FRACTION));
