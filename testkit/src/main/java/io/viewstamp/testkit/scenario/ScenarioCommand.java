@@ -46,6 +46,12 @@ public final class ScenarioCommand implements Callable<Integer> {
     private @Nullable Duration duration;
 
     @Option(
+            names = "--two-losses",
+            description =
+                    "For random-faults: gives every group 5 members, and lets two nodes lose their state at once.")
+    private boolean twoLosses;
+
+    @Option(
             names = "--rate",
             paramLabel = "R",
             description = "Offers R operations per second instead of the workload's rate, for a smaller machine.")
@@ -71,7 +77,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         scenarios.put("mass-view-change", MassViewChange::new);
         scenarios.put("recovery-under-load", RecoveryUnderLoad::new);
         scenarios.put("split-heal", SplitHeal::new);
-        scenarios.put(RANDOM_FAULTS, () -> new RandomFaults(duration));
+        scenarios.put(RANDOM_FAULTS, () -> new RandomFaults(duration, twoLosses));
         scenarios.put("rebalance", Rebalance::new);
         scenarios.put("catalog-down", CatalogDown::new);
         scenarios.put("node-faults", NodeFaults::new);
@@ -96,8 +102,9 @@ public final class ScenarioCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "scenario=" + name + " is not one of " + listScenarios().keySet());
         }
-        if (duration != null && !name.equals(RANDOM_FAULTS)) {
-            throw new ParameterException(spec.commandLine(), "--duration applies only to " + RANDOM_FAULTS);
+        if ((duration != null || twoLosses) && !name.equals(RANDOM_FAULTS)) {
+            throw new ParameterException(
+                    spec.commandLine(), "--duration and --two-losses apply only to " + RANDOM_FAULTS);
         }
         if (outputDirectory != null && Files.exists(outputDirectory.resolve("history"))) {
             throw new ParameterException(

@@ -25,10 +25,17 @@ final class AdminFaults {
     private final List<String> nodes;
     private final List<String> groups;
     private final String transientNamespace;
+    private final int transientReplicaCount;
     private final Map<String, Integer> completedCounts = new ConcurrentHashMap<>();
 
     /** {@code groups} are reconfigured; {@code transientNamespace} is deleted and created again. */
-    AdminFaults(Admin admin, List<String> nodes, List<String> groups, String transientNamespace) {
+    AdminFaults(
+            Admin admin,
+            List<String> nodes,
+            List<String> groups,
+            String transientNamespace,
+            int transientReplicaCount) {
+        this.transientReplicaCount = transientReplicaCount;
         this.admin = admin.withTimeout(TIMEOUT);
         this.nodes = nodes;
         this.groups = groups;
@@ -76,7 +83,7 @@ final class AdminFaults {
     /** Does nothing if the namespace exists. */
     void createTransientNamespace() {
         try {
-            admin.createNamespace(transientNamespace, 3);
+            admin.createNamespace(transientNamespace, transientReplicaCount);
         } catch (ViewstampException e) {
             if (e.getCode() != FailureCode.ALREADY_EXISTS) {
                 throw e;

@@ -11,9 +11,11 @@ final class FaultPlanner {
     private static final int MIN_FAULT_MILLIS = 100;
 
     private final Random random;
+    private final boolean resizeAllowed;
     private final List<FaultKind> remainingKinds = new ArrayList<>();
 
-    FaultPlanner(long seed) {
+    FaultPlanner(long seed, boolean resizeAllowed) {
+        this.resizeAllowed = resizeAllowed;
         random = new Random(seed);
     }
 
@@ -45,6 +47,7 @@ final class FaultPlanner {
             remainingKinds.addAll(List.of(FaultKind.values()));
             Collections.shuffle(remainingKinds, random);
         }
-        return remainingKinds.removeLast();
+        FaultKind kind = remainingKinds.removeLast();
+        return kind == FaultKind.RESIZE && !resizeAllowed ? FaultKind.MOVE : kind;
     }
 }

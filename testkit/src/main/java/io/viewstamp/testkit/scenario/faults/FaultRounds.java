@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs rounds of overlapping faults. After each round the cluster must become healthy without any command.
  *
- * <p>In a round only one node loses state, and the next round starts when every member of every group is normal and
- * every node knows the latest epochs. So no configuration, current or retired, has two members with lost state at once.
+ * <p>The next round starts when every member of every group is normal and every node knows the latest epochs, so the
+ * losses of state in different rounds do not add up.
  */
 final class FaultRounds {
     private static final Logger LOG = LoggerFactory.getLogger(FaultRounds.class);
@@ -35,6 +35,7 @@ final class FaultRounds {
 
     private final ScenarioRun run;
     private final DispatcherPool workers;
+    private final StateLossPlanner stateLosses;
     private final ProcessFaults processFaults;
     private final NetworkFaults networkFaults;
     private final AdminFaults adminFaults;
@@ -42,8 +43,9 @@ final class FaultRounds {
     private int roundCount;
     private double maxRecoveryMillis;
 
-    FaultRounds(ScenarioRun run, DispatcherPool workers) {
+    FaultRounds(ScenarioRun run, DispatcherPool workers, StateLossPlanner stateLosses) {
         this.run = run;
+        this.stateLosses = stateLosses;
         this.workers = workers;
         List<String> groups = new ArrayList<>(run.listNamespaces());
         groups.addAll(List.of(
@@ -51,18 +53,23 @@ final class FaultRounds {
                 run.cluster.getStatus().getCatalog().getName()));
         processFaults = new ProcessFaults(run.cluster.getNodes());
         networkFaults = new NetworkFaults(run.cluster.getProxy(), run.listNodes(), workers.listWorkers());
-        adminFaults = new AdminFaults(run.cluster.getAdmin(), run.listNodes(), groups, Dispatcher.TRANSIENT_NAMESPACE);
+        adminFaults = new AdminFaults(
+                run.cluster.getAdmin(),
+                run.listNodes(),
+                groups,
+                Dispatcher.TRANSIENT_NAMESPACE,
+                stateLosses.getMinReplicaCount());
         for (FaultKind kind : FaultKind.values()) {
             faultCounts.put(kind.getReportName(), 0);
         }
     }
 
     void runRound(List<Fault> faults) throws InterruptedException {
-        LocalNode stateLossTarget = run.chooseElement(run.cluster.getNodes());
-        LOG.info("round {}: {} faults; {} may lose its state", ++roundCount, faults.size(), stateLossTarget);
+        List<LocalNode> stateLossTargets = stateLosses.chooseTargets(run);
+        LOG.info("round {}: {} faults; {} may lose state", ++roundCount, faults.size(), stateLossTargets);
         ScenarioRun.runConcurrently(faults, fault -> {
             Thread.sleep(fault.delay());
-            injectFault(fault, stateLossTarget);
+            injectFault(fault, stateLossTargets);
             faultCounts.merge(fault.kind().getReportName(), 1, Integer::sum);
         });
         long liftedNanos = System.nanoTime();
@@ -106,12 +113,12 @@ final class FaultRounds {
     }
 
     /** Returns once the fault has been lifted. */
-    private void injectFault(Fault fault, LocalNode stateLossTarget) throws InterruptedException {
+    private void injectFault(Fault fault, List<LocalNode> stateLossTargets) throws InterruptedException {
         switch (fault.kind()) {
             case KILL, GRACEFUL_RESTART, REBOOT -> processFaults.restartNode(fault);
             case MULTIPLE_REBOOT -> processFaults.rebootMultipleNodes(fault);
             case PAUSE -> processFaults.pauseNode(fault);
-            case WIPED_DISK, OLD_DISK, CORRUPT_FILE -> processFaults.destroyState(fault, stateLossTarget);
+            case WIPED_DISK, OLD_DISK, CORRUPT_FILE -> processFaults.destroyState(fault, stateLossTargets);
             case FULL_DISK -> processFaults.degradeDisk(fault, DiskFault.FULL);
             case STALLED_DISK -> processFaults.degradeDisk(fault, DiskFault.STALLED);
             case SYNC_ERROR -> processFaults.degradeDisk(fault, DiskFault.SYNC_ERROR);

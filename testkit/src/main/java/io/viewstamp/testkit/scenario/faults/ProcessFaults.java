@@ -65,9 +65,13 @@ final class ProcessFaults {
         stopNodes(fault, nodes.stream().filter(chosen::contains).toList(), LocalNode::deleteRuntimeDirectory);
     }
 
-    /** Half of these faults keep the runtime directory, whose watermark then proves the loss. */
-    void destroyState(Fault fault, LocalNode target) throws InterruptedException {
-        stopNodes(fault, List.of(target), node -> {
+    /**
+     * Hits all {@code candidates}, which are in lock order, or in a third of the cases only one. Half of the nodes keep
+     * their runtime directory, whose watermark then proves the loss.
+     */
+    void destroyState(Fault fault, List<LocalNode> candidates) throws InterruptedException {
+        boolean single = candidates.size() > 1 && fault.random().nextInt(3) == 0;
+        stopNodes(fault, single ? List.of(fault.chooseElement(candidates)) : candidates, node -> {
             if (fault.random().nextBoolean()) {
                 node.deleteRuntimeDirectory();
             }

@@ -28,19 +28,24 @@ public final class RandomFaults implements Scenario {
             Pattern.compile("Exception in thread|(?!java\\.io\\.|java\\.nio\\.file\\.)[\\w.$]+(Exception|Error)\\b");
 
     private final @Nullable Duration duration;
+    private final StateLossPlanner stateLosses;
 
-    /** New faults start for {@code duration} in all; null selects the default of the size. */
-    public RandomFaults(@Nullable Duration duration) {
+    /** New faults start for {@code duration} in all; null selects the default of the size. With {@code twoLosses}, two nodes may lose their state in a round. */
+    public RandomFaults(@Nullable Duration duration, boolean twoLosses) {
+        this.stateLosses = new StateLossPlanner(twoLosses ? 2 : 1);
         this.duration = duration;
     }
 
     @Override
     public Workload adjustWorkload(Workload workload, ScenarioSize size) {
+        int namespaceCount = size.choose(12, 4);
         return Workloads.loadWorkload("forlane-minimal")
+                .withField("namespace_count", namespaceCount)
                 .withField("name", "random-faults")
-                .withField("five_member_namespace_count", size.choose(4, 2))
+                .withField(
+                        "five_member_namespace_count",
+                        stateLosses.getMinReplicaCount() == 5 ? namespaceCount : size.choose(4, 2))
                 .withField("data_bytes", size.choose(6_000_000, 500_000))
-                .withField("namespace_count", size.choose(12, 4))
                 .withField("node_count", size.choose(7, 5))
                 .withField("session_ttl_millis", 4000)
                 .withField("leadership_changes_per_minute", 120)
@@ -62,16 +67,17 @@ public final class RandomFaults implements Scenario {
 
     @Override
     public void arrangeGroups(ScenarioRun run) {
-        run.cluster.createNamespace(Dispatcher.PERMANENT_NAMESPACE, 3);
+        run.cluster.createNamespace(Dispatcher.PERMANENT_NAMESPACE, stateLosses.getMinReplicaCount());
+        stateLosses.resizeSmallGroups(run);
     }
 
     @Override
     public void injectFaults(ScenarioRun run) throws InterruptedException {
         Duration total = duration != null ? duration : run.size.choose(Duration.ofMinutes(3), Duration.ofSeconds(10));
         long roundCount = Math.max(1, Math.ceilDiv(total.toMillis(), MAX_ROUND_DURATION.toMillis()));
-        FaultPlanner planner = new FaultPlanner(run.random.nextLong());
+        FaultPlanner planner = new FaultPlanner(run.random.nextLong(), stateLosses.isResizeAllowed());
         try (DispatcherPool workers = new DispatcherPool(run, run.size.choose(3, 2))) {
-            FaultRounds rounds = new FaultRounds(run, workers);
+            FaultRounds rounds = new FaultRounds(run, workers, stateLosses);
             try {
                 rounds.waitForAssignments();
                 for (long i = 0; i < roundCount; i++) {

@@ -33,11 +33,19 @@ class RandomFaultsTest {
 
     @Test
     void planDependsOnlyOnTheSeedAndContainsEveryKind() {
-        List<Fault> first = new FaultPlanner(1).planRound(Duration.ofMinutes(2));
+        List<Fault> first = new FaultPlanner(1, true).planRound(Duration.ofMinutes(2));
 
         assertThat(first).extracting(Fault::kind).contains(FaultKind.values());
-        assertThat(new FaultPlanner(1).planRound(Duration.ofMinutes(2)))
+        assertThat(new FaultPlanner(1, true).planRound(Duration.ofMinutes(2)))
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields("random")
                 .isEqualTo(first);
+    }
+
+    @Test
+    void planForTwoLossesResizesNoGroup() {
+        assertThat(new FaultPlanner(1, false).planRound(Duration.ofMinutes(2)))
+                .extracting(Fault::kind)
+                .contains(FaultKind.WIPED_DISK)
+                .doesNotContain(FaultKind.RESIZE);
     }
 }
