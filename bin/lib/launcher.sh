@@ -128,19 +128,26 @@ load_class_path() {
 # create_class_archive DIRECTORY
 create_class_archive() {
   load_class_path cli
-  local java=(timeout 120 "$JAVA_HOME/bin/java" "@$build_directory/common.options" "@$build_directory/client.options"
-    -cp "$class_path")
-  "${java[@]}" "-XX:DumpLoadedClassList=$1/classes" io.viewstamp.cli.StartupTraining "$1" &&
-    "${java[@]}" -Xshare:dump "-XX:SharedClassListFile=$1/classes" "-XX:SharedArchiveFile=$1/archive" &&
+  local java=(timeout 120 "$JAVA_HOME/bin/java" "@$build_directory/common.options" -cp "$class_path")
+  # Only G1 writes heap objects into an archive; the other collectors can load them.
+  "${java[@]}" "@$build_directory/client.options" "-XX:DumpLoadedClassList=$1/classes" \
+    io.viewstamp.cli.StartupTraining "$1" &&
+    "${java[@]}" -XX:+UseG1GC -Xmx1g -Xshare:dump "-XX:SharedClassListFile=$1/classes" "-XX:SharedArchiveFile=$1/archive" &&
     mv "$1/archive" "$class_archive"
 }
 
-# Sets class_archive to a class data archive for client commands. The file is empty if the training
-# run failed, because commands work without it.
-require_class_archive() {
-  local jars=("$build_directory/cli"/*.jar) training=$build_directory/training
+# Sets class_archive to the path of the class data archive of client commands and nodes, which may not exist.
+locate_class_archive() {
+  local jars=("$build_directory/cli"/*.jar)
   # The JVM accepts an archive only with the same JDK and the same timestamps of the jars.
-  class_archive=$build_directory/client$(stat --printf=-%Y "${jars[0]}" "$JAVA_HOME/lib/modules").jsa
+  class_archive=$build_directory/classes$(stat --printf=-%Y "${jars[0]}" "$JAVA_HOME/lib/modules").jsa
+}
+
+# Like locate_class_archive, and creates the archive. The file is empty if the training run failed,
+# because commands work without it.
+require_class_archive() {
+  local training=$build_directory/training
+  locate_class_archive
   [[ ! -e $class_archive && -w $build_directory ]] || return 0
 
   lock_build_root
@@ -172,11 +179,19 @@ exec_java() {
     "${user_options[@]}" -cp "$class_path" "$@"
 }
 
+# exec_cli PROFILE [ARGUMENT...]
+exec_cli() {
+  local archive_options=()
+  [[ ! -s $class_archive ]] || archive_options=("-XX:SharedArchiveFile=$class_archive")
+  exec_java "$1" cli "${archive_options[@]}" io.viewstamp.cli.Main "${@:2}"
+}
+
 # exec_testkit PROFILE MAIN_CLASS [ARGUMENT...]
 exec_testkit() {
   local profile=$1
   shift
   require_modules cli testkit
+  require_class_archive
   load_class_path cli
-  exec_java "$profile" testkit "-Dviewstamp.node.classpath=$class_path" "$@"
+  exec_java "$profile" testkit "-Dviewstamp.node.classpath=$class_path" "-Dviewstamp.node.archive=$class_archive" "$@"
 }

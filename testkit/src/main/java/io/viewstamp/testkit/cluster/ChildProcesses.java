@@ -53,7 +53,12 @@ public final class ChildProcesses {
     public static List<String> buildViewstampCommand(String profile, List<String> jvmOptions, List<String> arguments) {
         // The launcher passes the product's class path; under Maven there is only that of the tests.
         String classPath = System.getProperty("viewstamp.node.classpath", System.getProperty("java.class.path"));
-        return buildCommand(profile, jvmOptions, classPath, Main.class, arguments);
+        String archive = System.getProperty("viewstamp.node.archive");
+        List<String> allOptions = new ArrayList<>(jvmOptions);
+        if (archive != null) {
+            allOptions.addFirst("-XX:SharedArchiveFile=" + archive);
+        }
+        return buildCommand(profile, allOptions, classPath, Main.class, arguments);
     }
 
     /** Returns the command that runs a class of this JVM's class path under the profile "client" or "tool". */
