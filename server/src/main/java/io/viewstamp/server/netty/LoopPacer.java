@@ -3,11 +3,15 @@ package io.viewstamp.server.netty;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Gives a busy event loop a minimum interval between iterations, like a network card's interrupt moderation. A loop
  * that wakes for every frame spends most of its core on wake-ups and system calls, and leaves none to the WAL and the
  * garbage collector. The interval follows the rate of incoming frames, and is 0 at the rate of a sequential client.
+ *
+ * <p>The interval also grows while the loop waits for a core longer than it runs. On such a machine the scheduler
+ * gives every runnable loop the same share, so loops that run small batches starve those that need more than that.
  */
 final class LoopPacer {
     private static final long MIN_FRAMES_PER_SECOND = 15_000;
@@ -18,19 +22,33 @@ final class LoopPacer {
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    private static final long CONTENTION_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long CONTENTION_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MAX_CONTENTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** Below this rate an interval of a few milliseconds batches too little to be worth its latency. */
+    private static final long MIN_CONTENDED_FRAMES_PER_WINDOW = 300;
+
     private static final FastThreadLocal<LoopPacer> CURRENT = new FastThreadLocal<>() {
         @Override
         protected LoopPacer initialValue() {
-            return new LoopPacer(System.nanoTime());
+            return new LoopPacer(System.nanoTime(), SchedulerStatistics::readForCurrentThread);
         }
     };
 
+    private final Supplier<SchedulerStatistics> statisticsReader;
     private long windowStartNanos;
     private long frameCount;
-    private long intervalNanos;
+    private long rateIntervalNanos;
+    private long contentionWindowStartNanos;
+    private long contentionFrameCount;
+    private SchedulerStatistics lastStatistics = SchedulerStatistics.ZERO;
+    private long contentionIntervalNanos;
     private long iterationStartNanos;
 
-    LoopPacer(long nowNanos) {
+    LoopPacer(long nowNanos, Supplier<SchedulerStatistics> statisticsReader) {
+        this.statisticsReader = statisticsReader;
+        contentionWindowStartNanos = nowNanos;
         windowStartNanos = nowNanos;
         iterationStartNanos = nowNanos;
     }
@@ -41,6 +59,7 @@ final class LoopPacer {
 
     void addFrames(int count) {
         frameCount += count;
+        contentionFrameCount += count;
     }
 
     /** Called after an iteration's output has been written, so the sleep delays only new input. */
@@ -55,13 +74,33 @@ final class LoopPacer {
         long windowNanos = nowNanos - windowStartNanos;
         if (windowNanos >= RATE_WINDOW_NANOS) {
             long excessRate = TimeUnit.SECONDS.toNanos(frameCount) / windowNanos - MIN_FRAMES_PER_SECOND;
-            intervalNanos = Math.clamp(excessRate * NANOS_PER_EXCESS_FRAME_PER_SECOND, 0, MAX_INTERVAL_NANOS);
+            rateIntervalNanos = Math.clamp(excessRate * NANOS_PER_EXCESS_FRAME_PER_SECOND, 0, MAX_INTERVAL_NANOS);
             windowStartNanos = nowNanos;
             frameCount = 0;
         }
+        if (nowNanos - contentionWindowStartNanos >= CONTENTION_WINDOW_NANOS) {
+            contentionIntervalNanos =
+                    contentionFrameCount < MIN_CONTENDED_FRAMES_PER_WINDOW ? 0 : computeContentionIntervalNanos();
+            contentionWindowStartNanos = nowNanos;
+            contentionFrameCount = 0;
+        }
+        long intervalNanos = Math.max(rateIntervalNanos, contentionIntervalNanos);
         long remainingNanos = Math.min(intervalNanos, iterationStartNanos + intervalNanos - nowNanos);
         long sleepNanos = remainingNanos < MIN_SLEEP_NANOS ? 0 : remainingNanos;
         iterationStartNanos = nowNanos + sleepNanos;
         return sleepNanos;
+    }
+
+    private long computeContentionIntervalNanos() {
+        SchedulerStatistics statistics = statisticsReader.get();
+        long runningNanos = statistics.runningNanos() - lastStatistics.runningNanos();
+        long waitingNanos = statistics.waitingNanos() - lastStatistics.waitingNanos();
+        lastStatistics = statistics;
+        if (waitingNanos > runningNanos) {
+            return Math.min(contentionIntervalNanos + CONTENTION_STEP_NANOS, MAX_CONTENTION_INTERVAL_NANOS);
+        }
+        return waitingNanos > runningNanos / 2
+                ? contentionIntervalNanos
+                : Math.max(contentionIntervalNanos - CONTENTION_STEP_NANOS, 0);
     }
 }

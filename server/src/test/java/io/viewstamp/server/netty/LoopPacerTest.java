@@ -7,14 +7,17 @@ import org.junit.jupiter.api.Test;
 class LoopPacerTest {
     private static final long ITERATION_NANOS = 50_000;
 
-    private final LoopPacer pacer = new LoopPacer(0);
+    private SchedulerStatistics statistics = SchedulerStatistics.ZERO;
+    private final LoopPacer pacer = new LoopPacer(0, () -> statistics);
+    private long waitingNanosPerIteration;
     private long nowNanos;
 
-    /** Runs iterations for 100 ms, and returns the last sleep. */
+    /** Runs iterations for 2 s, and returns the last sleep. */
     private long runIterations(long framesPerSecond, long iterationNanos) {
         long sleepNanos = 0;
-        for (long endNanos = nowNanos + 100_000_000; nowNanos < endNanos; ) {
-            long nextNanos = nowNanos + sleepNanos + iterationNanos;
+        for (long endNanos = nowNanos + 2_000_000_000L; nowNanos < endNanos; ) {
+            long nextNanos = nowNanos + sleepNanos + waitingNanosPerIteration + iterationNanos;
+            statistics = new SchedulerStatistics(statistics.runningNanos() + iterationNanos, statistics.waitingNanos() + waitingNanosPerIteration);
             pacer.addFrames(
                     (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000));
             nowNanos = nextNanos;
@@ -33,5 +36,14 @@ class LoopPacerTest {
     @Test
     void doesNotSleepAfterLongIterations() {
         assertThat(runIterations(1_000_000, 2_000_000)).isZero();
+    }
+
+    @Test
+    void sleepsOnlyWhileABusyLoopWaitsForACore() {
+        waitingNanosPerIteration = 2 * ITERATION_NANOS;
+        assertThat(runIterations(500, ITERATION_NANOS)).isZero();
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isBetween(2_000_000L, 3_000_000L);
+        waitingNanosPerIteration = ITERATION_NANOS / 10;
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isZero();
     }
 }
