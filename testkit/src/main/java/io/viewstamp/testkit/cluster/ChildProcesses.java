@@ -22,10 +22,13 @@ public final class ChildProcesses {
 
     private ChildProcesses() {}
 
-    /** Starts the builder's command, whose pid is that of the returned process. */
+    /**
+     * Starts the builder's command, whose pid is that of the returned process. It has its own session, and so its own
+     * scheduling group, like a service: Linux balances one group of hundreds of runnable threads poorly.
+     */
     public static Process start(ProcessBuilder builder) {
         List<String> command = builder.command();
-        builder.command(Stream.concat(Stream.of("setpriv", "--pdeathsig", "KILL", "--"), command.stream())
+        builder.command(Stream.concat(Stream.of("setsid", "setpriv", "--pdeathsig", "KILL", "--"), command.stream())
                 .toList());
         try {
             return CompletableFuture.supplyAsync(

@@ -17,6 +17,7 @@ public final class ClusterOptions {
 
     List<List<Integer>> coresByNode = List.of();
 
+    boolean warmedUp;
     boolean proxied;
     boolean etcdApi;
     boolean httpListener;
@@ -66,6 +67,12 @@ public final class ClusterOptions {
     /** Pins each node, by its zero-based index. With an empty list, the default, no node is pinned. */
     public ClusterOptions setCoresByNode(List<List<Integer>> cores) {
         coresByNode = cores;
+        return this;
+    }
+
+    /** With true, a warm-up precedes the load, so nodes use the optimizing compiler even without spare cores. */
+    public ClusterOptions setWarmedUp(boolean enabled) {
+        warmedUp = enabled;
         return this;
     }
 

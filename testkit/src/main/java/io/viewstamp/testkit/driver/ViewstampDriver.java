@@ -50,6 +50,7 @@ public final class ViewstampDriver implements Driver {
         int coreCount = cores.isEmpty() ? 1 : cores.getFirst().size();
         return new ClusterOptions(layout.nodeCount())
                 .setCoresByNode(cores)
+                .setWarmedUp(true)
                 .setEventLoopCount(ServerOptions.getDefaultEventLoopCount(coreCount))
                 .setHeapMegabytes(HEAP_MEGABYTES_PER_CORE * coreCount)
                 .setLogDirectory(layout.logDirectory())

@@ -7,6 +7,9 @@ import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.load.LatencyDistribution;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.TreeMap;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +24,10 @@ final class MassViewChange implements Scenario {
     private static final Logger LOG = LoggerFactory.getLogger(MassViewChange.class);
     private static final Duration SERVING_LIMIT = Duration.ofSeconds(2);
     private static final Duration FAILOVER_WINDOW = Duration.ofSeconds(5);
+
+    private static final long TIMELINE_STEP_MILLIS = 50;
+    private static final long TIMELINE_START_MILLIS = -200;
+    private static final long TIMELINE_END_MILLIS = 1500;
 
     private record Target(LocalNode node, List<String> namespaces) {}
 
@@ -102,6 +109,8 @@ final class MassViewChange implements Scenario {
             throws InterruptedException {
         ClusterStatus before = assignPrimaries(run, target);
         LOG.info("{} {}, the primary of {}", fault, target.node(), target.namespaces());
+        // Relates the timeline to the nodes' logs.
+        run.report.addField(fault + "_time", Instant.now().toString());
         long faultNanos = System.nanoTime();
         inject.accept(target.node());
         long stoppedNanos = System.nanoTime();
@@ -121,12 +130,30 @@ final class MassViewChange implements Scenario {
             LatencyDistribution latencies = run.load
                     .measureWindow(faultNanos, faultNanos + FAILOVER_WINDOW.toNanos(), target.namespaces()::contains)
                     .getReadsAndWrites();
-            run.report.addLatencies(fault + "_failover", latencies);
+            run.report
+                    .addLatencies(fault + "_failover", latencies)
+                    .addField(fault + "_timeline_p99_ms", measureTimeline(run, target, faultNanos));
             run.reportLimitedTime(
                     fault + "_time_to_serve_ms",
                     run.measureMillisToServe(target.namespaces(), faultNanos, stoppedNanos, rejoinNanos),
                     SERVING_LIMIT);
         });
+    }
+
+    /** Returns the p99 of the operations scheduled in each step, by the step's offset from the fault. */
+    private static Map<Long, Long> measureTimeline(ScenarioRun run, Target target, long faultNanos) {
+        Map<Long, Long> timeline = new TreeMap<>();
+        for (long millis = TIMELINE_START_MILLIS; millis < TIMELINE_END_MILLIS; millis += TIMELINE_STEP_MILLIS) {
+            long startNanos = faultNanos + MILLISECONDS.toNanos(millis);
+            long endNanos = startNanos + MILLISECONDS.toNanos(TIMELINE_STEP_MILLIS);
+            LatencyDistribution latencies = run.load
+                    .measureWindow(startNanos, endNanos, target.namespaces()::contains)
+                    .getReadsAndWrites();
+            if (latencies.getCount() > 0) {
+                timeline.put(millis, Math.round(latencies.getPercentileMillis(99)));
+            }
+        }
+        return timeline;
     }
 
     /** A view change may skip view numbers, so their increase is an upper bound on the view changes. */

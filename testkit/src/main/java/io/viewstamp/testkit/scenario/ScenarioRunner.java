@@ -75,7 +75,7 @@ final class ScenarioRunner {
         if (size == ScenarioSize.SMALL) {
             options.addJvmOptions(SMALL_JVM_OPTIONS.toArray(String[]::new));
         }
-        options.setCoresByNode(cores.coresByNode());
+        options.setCoresByNode(cores.coresByNode()).setWarmedUp(size == ScenarioSize.FULL);
         if (outputDirectory != null) {
             options.setLogDirectory(outputDirectory);
         }
