@@ -17,7 +17,8 @@ class LoopPacerTest {
         long sleepNanos = 0;
         for (long endNanos = nowNanos + 2_000_000_000L; nowNanos < endNanos; ) {
             long nextNanos = nowNanos + sleepNanos + waitingNanosPerIteration + iterationNanos;
-            statistics = new SchedulerStatistics(statistics.runningNanos() + iterationNanos, statistics.waitingNanos() + waitingNanosPerIteration);
+            statistics = new SchedulerStatistics(
+                    statistics.runningNanos() + iterationNanos, statistics.waitingNanos() + waitingNanosPerIteration);
             pacer.addFrames(
                     (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000));
             nowNanos = nextNanos;

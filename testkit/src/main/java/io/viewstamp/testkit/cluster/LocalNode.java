@@ -282,7 +282,8 @@ public final class LocalNode {
             // Otherwise every node sizes its collector and compiler thread pools for the whole machine.
             int processorCount = options.eventLoopCount + 1;
             jvmOptions.add("-XX:ActiveProcessorCount=" + processorCount);
-            if (!options.warmedUp && options.nodeCount * processorCount > Runtime.getRuntime().availableProcessors()) {
+            if (!options.warmedUp
+                    && options.nodeCount * processorCount > Runtime.getRuntime().availableProcessors()) {
                 // Every JVM compiles the same code. Without spare cores, C2 starves the event loops for a minute.
                 jvmOptions.add("-XX:TieredStopAtLevel=1");
             }

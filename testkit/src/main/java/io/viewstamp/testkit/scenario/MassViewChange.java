@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.scenario;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.viewstamp.client.Admin;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
@@ -8,13 +10,12 @@ import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.load.LatencyDistribution;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.TreeMap;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
