@@ -2,6 +2,10 @@ package io.viewstamp.cli.command;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.HostAndPort;
@@ -64,10 +68,22 @@ public abstract class ClientCommand extends BaseCommand {
 
     @Override
     protected final int run() throws InterruptedException {
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("viewstamp-client-io", true), NioIoHandler.newFactory());
+        try {
+            return runWithClient(loops);
+        } finally {
+            // An exiting JVM waits 300 ms for a thread in native code, such as an idle event loop.
+            loops.shutdownGracefully(0, 0, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS);
+        }
+    }
+
+    private int runWithClient(EventLoopGroup loops) throws InterruptedException {
         ViewstampClient client = credentials
                 .configureClient(ViewstampClient.builder(), getTerminal().environment())
                 .endpoints(getEndpoints())
                 .timeout(getTimeout(DEFAULT_TIMEOUT))
+                .eventLoopGroup(loops)
                 .build();
         try {
             return run(client);
