@@ -11,15 +11,22 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class NamespaceHandleTest extends ScriptedTest {
-    private void readAbsentNamespaces(int count) {
+    private void readAbsentNamespaces(ViewstampClient reader, int count) {
         Route route = cluster.route;
         cluster.route = null;
         for (int index = 0; index < count; index++) {
-            CompletableFuture<?> read = client.getNamespace("absent-" + index).getAsync("key");
+            CompletableFuture<?> read = reader.getNamespace("absent-" + index).getAsync("key");
             loop.advanceMillis(1000);
             assertThat(ScriptedCluster.getError(read)).isInstanceOf(NamespaceNotFoundException.class);
         }
         cluster.route = route;
+    }
+
+    private Class<?> putUntilTimeout(ViewstampClient writer) {
+        CompletableFuture<Long> put =
+                writer.getNamespace(ScriptedCluster.NAMESPACE).putAsync("key", "value");
+        loop.advanceMillis(60_000);
+        return ScriptedCluster.getError(put).getClass();
     }
 
     private Write putKey() {
@@ -32,10 +39,21 @@ class NamespaceHandleTest extends ScriptedTest {
     }
 
     @Test
+    void handleWithAWriteOfUnknownOutcomeStays() {
+        ViewstampClient writer = cluster.createBuilder().build();
+        assertThat(putUntilTimeout(writer)).isEqualTo(OutcomeUnknownException.class);
+        WeakReference<Namespace> handle = new WeakReference<>(writer.getNamespace(ScriptedCluster.NAMESPACE));
+        readAbsentNamespaces(writer, 1100);
+        System.gc();
+
+        assertThat(handle.get()).isSameAs(writer.getNamespace(ScriptedCluster.NAMESPACE));
+    }
+
+    @Test
     void unusedHandlesAreFreedAndHeldOnesKeepTheirWriteOrder() {
         Write first = putKey();
         WeakReference<Namespace> unused = new WeakReference<>(client.getNamespace("absent-0"));
-        readAbsentNamespaces(1100);
+        readAbsentNamespaces(client, 1100);
         WeakReference<Namespace> recent = new WeakReference<>(client.getNamespace("absent-1099"));
         System.gc();
 

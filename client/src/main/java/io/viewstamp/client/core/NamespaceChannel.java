@@ -49,6 +49,10 @@ public final class NamespaceChannel {
     private @Nullable Failure overloadFailure;
     private boolean addedToCore;
     private boolean usedSinceSweep;
+
+    /** Such a write may still arrive, and only this channel's client id keeps it from executing after later ones. */
+    private boolean hadUnknownOutcome;
+
     private boolean registering;
 
     /** No deadline of a pending call is earlier than this, apart from the scan interval. */
@@ -273,7 +277,8 @@ public final class NamespaceChannel {
 
     /** Returns true if the core may drop this channel, which then adds itself again at its next use. */
     boolean detachIfUnused() {
-        if (!usedSinceSweep && !hasPendingCalls() && establishedStreams.isEmpty()) {
+        boolean mustKeepClientId = hadUnknownOutcome && getGroupId() != 0;
+        if (!usedSinceSweep && !mustKeepClientId && !hasPendingCalls() && establishedStreams.isEmpty()) {
             addedToCore = false;
             locator.forgetPrimary();
         }
@@ -426,6 +431,7 @@ public final class NamespaceChannel {
     private void failCalls(List<Call> calls, Failure failure) {
         for (Call call : calls) {
             call.outcomeUnknown |= call.kind == Call.Kind.WRITE && call.requestId != 0;
+            hadUnknownOutcome |= call.outcomeUnknown;
             endAttempt(call);
             removeCall(call);
         }
