@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The elections, shard sets and holds of a namespace. A command first ends grants and candidacies; {@link #settle}
+ * The elections, shard sets and holds of a namespace. A command first ends grants and candidacies; {@link #updateGrants}
  * then makes all new grants. An election is thus granted at most once per revision, and never to a session that the
  * same command ends.
  */
@@ -43,8 +43,8 @@ final class Elections {
     private final TreeMap<String, Election> plainElections = new TreeMap<>();
     private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
     private final TreeMap<Long, Hold> holds = new TreeMap<>();
-    private final Set<Election> unsettledElections = new LinkedHashSet<>();
-    private final Set<ShardSet> unsettledShardSets = new LinkedHashSet<>();
+    private final Set<Election> dirtyElections = new LinkedHashSet<>();
+    private final Set<ShardSet> dirtyShardSets = new LinkedHashSet<>();
     private boolean areGrantsSuspended;
     private long storedBytes;
 
@@ -116,7 +116,7 @@ final class Elections {
             election = addPlainElection(name);
         }
         addCandidate(election, session, value);
-        unsettledElections.add(election);
+        dirtyElections.add(election);
     }
 
     /** @param token when not 0, only the grant with this token ends */
@@ -158,7 +158,7 @@ final class Elections {
             shardSet = addShardSet(name, request.getShardCount());
         }
         addMember(shardSet, session, request.getValue());
-        unsettledShardSets.add(shardSet);
+        dirtyShardSets.add(shardSet);
     }
 
     void leaveShardSet(String name, Session session) {
@@ -174,7 +174,7 @@ final class Elections {
         storedBytes -= shardSet.getReservedBytes();
         storedBytes -= getEntryBytes(name, shardSet.removeMember(session).value);
         storedBytes += shardSet.getReservedBytes();
-        unsettledShardSets.add(shardSet);
+        dirtyShardSets.add(shardSet);
     }
 
     /** Ends the grants, candidacies and memberships of a session. */
@@ -209,30 +209,30 @@ final class Elections {
         }
         if (hold.coversAllElections) {
             areGrantsSuspended = false;
-            unsettledElections.addAll(plainElections.values());
-            unsettledShardSets.addAll(shardSets.values());
+            dirtyElections.addAll(plainElections.values());
+            dirtyShardSets.addAll(shardSets.values());
         }
         for (Election election : hold.elections) {
             election.hold = null;
             if (election.shardSet != null) {
                 election.shardSet.updateAvailability(election);
             }
-            markUnsettled(election);
+            markDirty(election);
         }
     }
 
     /** Makes every grant and release request that the preceding changes allow, and drops unused elections. */
-    void settle(long token) {
-        if (unsettledElections.isEmpty() && unsettledShardSets.isEmpty()) {
+    void updateGrants(long token) {
+        if (dirtyElections.isEmpty() && dirtyShardSets.isEmpty()) {
             return;
         }
-        unsettledElections.forEach(election -> settleElection(election, token));
-        unsettledShardSets.forEach(shardSet -> settleShardSet(shardSet, token));
-        unsettledElections.clear();
-        unsettledShardSets.clear();
+        dirtyElections.forEach(election -> updateElection(election, token));
+        dirtyShardSets.forEach(shardSet -> updateShardSet(shardSet, token));
+        dirtyElections.clear();
+        dirtyShardSets.clear();
     }
 
-    private void settleElection(Election election, long token) {
+    private void updateElection(Election election, long token) {
         if (election.leader != null || election.hold != null) {
             return;
         }
@@ -244,7 +244,7 @@ final class Elections {
         }
     }
 
-    private void settleShardSet(ShardSet shardSet, long token) {
+    private void updateShardSet(ShardSet shardSet, long token) {
         if (shardSet.isUnused()) {
             shardSets.remove(shardSet.name);
             shardSet.shards.forEach(shard -> electionsByName.remove(shard.name));
@@ -303,7 +303,7 @@ final class Elections {
         } else {
             election.shardSet.updateLoad(election, session);
         }
-        markUnsettled(election);
+        markDirty(election);
     }
 
     private void setLeaderValue(Election election, ByteString value) {
@@ -311,11 +311,11 @@ final class Elections {
         election.leaderValue = value;
     }
 
-    private void markUnsettled(Election election) {
+    private void markDirty(Election election) {
         if (election.shardSet == null) {
-            unsettledElections.add(election);
+            dirtyElections.add(election);
         } else {
-            unsettledShardSets.add(election.shardSet);
+            dirtyShardSets.add(election.shardSet);
         }
     }
 

@@ -216,7 +216,7 @@ final class NamespaceState {
     }
 
     private void commitRevision() {
-        elections.settle(keys.getRevision() + 1);
+        elections.updateGrants(keys.getRevision() + 1);
         effects.keyChangeCount = keys.commit(!effects.changedElections.isEmpty());
     }
 

@@ -97,7 +97,7 @@ final class CallQueue {
         if (head != null && head.requestId != 0) {
             window.checkDelay(head.sentNanos, inFlightCount, nowNanos);
         }
-        if (!window.hasRoom(inFlightCount)) {
+        if (!window.hasCapacity(inFlightCount)) {
             return null;
         }
         if (nowNanos < pausedUntilNanos) {

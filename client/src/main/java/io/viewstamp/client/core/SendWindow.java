@@ -29,7 +29,7 @@ final class SendWindow {
     private double size = MAX_SIZE;
     private long lastDecreaseNanos = -CONGESTION_PERIOD_NANOS;
 
-    boolean hasRoom(int inFlightCount) {
+    boolean hasCapacity(int inFlightCount) {
         return inFlightCount + 1 <= size;
     }
 

@@ -42,7 +42,7 @@ final class AdmissionControl {
         return request.hasRenewSessions();
     }
 
-    boolean hasRoom(CallerAccount caller, boolean renewal) {
+    boolean hasCapacity(CallerAccount caller, boolean renewal) {
         if (openWeight <= maxWeight / 2) {
             return true;
         }

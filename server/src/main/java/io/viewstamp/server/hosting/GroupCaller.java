@@ -58,7 +58,7 @@ final class GroupCaller implements Caller {
     }
 
     boolean tryOpenRequest(long requestId, int weight, boolean renewal) {
-        if (!admission.hasRoom(account, renewal) && !source.isNode()) {
+        if (!admission.hasCapacity(account, renewal) && !source.isNode()) {
             return false;
         }
         weightsById.put(requestId, weight);
@@ -76,7 +76,7 @@ final class GroupCaller implements Caller {
     }
 
     boolean tryOpenStream(long requestId) {
-        if (streamCount >= MAX_STREAM_COUNT || !admission.hasRoom(account, false)) {
+        if (streamCount >= MAX_STREAM_COUNT || !admission.hasCapacity(account, false)) {
             return false;
         }
         weightsById.put(requestId, STREAM_WEIGHT);

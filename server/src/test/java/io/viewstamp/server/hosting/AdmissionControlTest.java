@@ -13,7 +13,7 @@ class AdmissionControlTest {
 
     private int admitUntilRejected(CallerAccount caller, boolean renewal) {
         int admittedCount = 0;
-        while (admission.hasRoom(caller, renewal)) {
+        while (admission.hasCapacity(caller, renewal)) {
             admission.addWeight(caller, 1);
             admittedCount++;
         }
@@ -27,7 +27,7 @@ class AdmissionControlTest {
         int busyCount = admitUntilRejected(busy, false);
         assertThat(admitUntilRejected(new CallerAccount(group), false)).isGreaterThanOrEqualTo(MAX_WEIGHT / 4);
         admission.addWeight(busy, -busyCount);
-        assertThat(admission.hasRoom(busy, false)).isTrue();
+        assertThat(admission.hasCapacity(busy, false)).isTrue();
     }
 
     @Test
