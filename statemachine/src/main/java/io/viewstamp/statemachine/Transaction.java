@@ -23,7 +23,7 @@ import java.util.PriorityQueue;
 
 /** Executes the key operations of one request, which share one limit on the size of the response. */
 final class Transaction {
-    /** The room beyond the page size for the records that no page may omit: first keys and previous values. */
+    /** The bytes beyond the page size for the records that no page may omit: first keys and previous values. */
     private static final int RESPONSE_RESERVE_BYTES = 2 * 1024 * 1024;
 
     private final NamespaceState state;

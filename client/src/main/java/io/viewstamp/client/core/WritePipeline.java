@@ -125,7 +125,7 @@ final class WritePipeline {
     }
 
     /**
-     * Gives up the client id, which is void. Ends all attempts, and returns the writes that may have executed under it;
+     * Discards the client id, which is void. Ends all attempts, and returns the writes that may have executed under it;
      * the caller must fail those. The others are sent again under the next client id.
      */
     List<Call> discardClientId(Consumer<Call> endAttempt) {

@@ -49,7 +49,7 @@ final class GroupCheckpoints implements Checkpoints {
         long minLogBytes = replicaLoop.getContext().options().minCheckpointLogBytes();
         long thresholdBytes = (long) (Math.max(minLogBytes, getCheckpointBytes()) * thresholdFactor);
         if (log.isRewriteRequested()) {
-            // A rewrite copies the log again in every cycle of the WAL, so a checkpoint pays off earlier.
+            // A rewrite copies the log again in every cycle of the WAL, so a checkpoint is due earlier.
             thresholdBytes = Math.max(minLogBytes / 8, Math.min(getCheckpointBytes() / 2, MAX_REWRITE_BYTES));
         }
         boolean due = replica.getLogBytesSinceCheckpoint() >= thresholdBytes

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Admits the requests to one local replica, and serves, redirects or parks each. A request is parked while the answer
  * is about to change, so a client learns the outcome of a view change at once and without polling. Writes have their
- * own queue, so reads and renewals do not wait for room in the log.
+ * own queue, so reads and renewals do not wait for space in the log.
  *
  * <p>Each queue dispatches at most a quantum per loop iteration, and parks the rest. Every request on the loop takes
  * several iterations, so their length must not depend on the backlog of the busiest group. Renewals are exempt.

@@ -105,7 +105,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         // The message of this exception contains the received bytes, which may include a token.
         closeDetail =
                 origin instanceof NotSslRecordException ? "the other end does not use TLS" : String.valueOf(origin);
-        // The JDK reports a caller that gives up during the handshake as a protocol error.
+        // The JDK reports a caller that disconnects during the handshake as a protocol error.
         if (origin instanceof SSLException
                 && !String.valueOf(origin.getCause()).contains("user_canceled")
                 && inputDuringMove == null) {

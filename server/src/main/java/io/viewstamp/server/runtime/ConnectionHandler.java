@@ -21,7 +21,7 @@ public interface ConnectionHandler {
     /** The TLS handshake or a TLS record was invalid; {@link #onClosed} follows. */
     default void onTlsFailure(String detail) {}
 
-    /** The send buffer has room again. */
+    /** The send buffer is writable again. */
     default void onWritable() {}
 
     /** The last event, unless the node closed the connection itself. */

@@ -136,7 +136,7 @@ final class PeerLink implements ChannelListener {
             case OutboundHandshake.Accepted(FramedChannel accepted, HelloReply reply) -> onConnected(accepted, reply);
             case OutboundHandshake.Failed(boolean refused) -> {
                 queue.clear();
-                // A lost replication message is sent again only after a reconnect, so only control links give up.
+                // A lost replication message is sent again only after a reconnect, so only control links stop retrying.
                 connectionNeeded = purpose != Purpose.CONTROL;
                 if (attempts.isEmpty()) {
                     scheduleRetry(getNextBackoffNanos());
@@ -224,7 +224,7 @@ final class PeerLink implements ChannelListener {
         }
     }
 
-    /** Returns false if the link has been unused for long and is now closed for good. */
+    /** Returns false if the link has been unused for long and is now closed permanently. */
     boolean sweep() {
         if (++unusedSweepCount > MAX_UNUSED_SWEEPS && (channel == null || queue.isEmpty())) {
             cancelAttempts();

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
-/** The frames that wait for a peer connection, for room in its buffer or for its rate limit. */
+/** The frames that wait for a peer connection, for space in its buffer or for its rate limit. */
 final class SendQueue {
     static final long UNLIMITED_RATE = 0;
 
@@ -34,7 +34,7 @@ final class SendQueue {
         return frames.isEmpty() && bytesPerSecond == UNLIMITED_RATE;
     }
 
-    /** Copies the frame, or returns false if the queue is full. A frame of any size fits into a queue with room. */
+    /** Copies the frame, or returns false if the queue is full. A frame of any size fits into a queue that is not full. */
     boolean offer(byte[] buffer, int offset, int length) {
         if (queuedBytes >= maxQueueBytes) {
             return false;

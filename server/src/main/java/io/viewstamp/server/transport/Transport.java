@@ -106,7 +106,7 @@ public final class Transport {
         }
     }
 
-    /** Control loop: {@code node} shows signs of life, so connections to it skip the rest of their backoff. */
+    /** Control loop: {@code node} is reachable, so connections to it skip the rest of their backoff. */
     public void retryConnections(String node) {
         postToAllLoops(connections -> connections.retryNow(node));
     }
