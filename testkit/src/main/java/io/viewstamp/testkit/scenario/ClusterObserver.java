@@ -81,6 +81,14 @@ public final class ClusterObserver implements AutoCloseable {
                 .orElseThrow(() -> new IllegalStateException("no node is running"));
     }
 
+    /** Waits until gossip has brought the descriptors of {@code namespaces} to the node that surveys. */
+    void waitUntilListed(List<String> namespaces) throws InterruptedException {
+        waitForStatus("the new namespaces", findRunningNode(), LOCAL_STATE, SURVEY_INTERVAL, status -> {
+            Map<String, NamespaceStatus> listed = Groups.indexByName(status);
+            return namespaces.stream().filter(name -> !listed.containsKey(name)).toList();
+        });
+    }
+
     /** Waits until every group serves and all its members are normal. */
     public ClusterStatus waitUntilHealthy() throws InterruptedException {
         return waitForGroups("to be healthy", findRunningNode(), Groups::isHealthy);

@@ -61,6 +61,7 @@ final class ScenarioRunner {
                 LoadRun load = new LoadRun(createLoadSettings(workload, cluster, cores))) {
             ScenarioRun run = new ScenarioRun(size, seed, cluster, observer, load, report);
             load.createNamespaces();
+            observer.waitUntilListed(run.listNamespaces());
             scenario.arrangeGroups(run);
             load.prepareWorkers();
             load.startLoadWithWarmUp(Duration.ofMillis(Math.round(1000 * workload.warmUpSeconds())));
