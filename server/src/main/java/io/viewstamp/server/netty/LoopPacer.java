@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 final class LoopPacer {
     private static final long MIN_FRAMES_PER_SECOND = 15_000;
     private static final long NANOS_PER_EXCESS_FRAME_PER_SECOND = 20;
-    private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     /** A shorter sleep costs more than it saves. */
     private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
 

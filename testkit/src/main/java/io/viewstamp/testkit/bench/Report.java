@@ -23,6 +23,11 @@ public final class Report {
         return this;
     }
 
+    public Report addReport(String name, Report nested) {
+        fields.set(name, nested.fields);
+        return this;
+    }
+
     /** Rounds to three decimals. NaN, which means no samples, becomes null. */
     public Report addDecimal(String name, double value) {
         if (Double.isNaN(value)) {

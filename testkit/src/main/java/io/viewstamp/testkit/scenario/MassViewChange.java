@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.viewstamp.client.Admin;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.testkit.bench.Report;
 import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.load.LatencyDistribution;
@@ -15,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +96,8 @@ final class MassViewChange implements Scenario {
 
     @Override
     public void injectFaults(ScenarioRun run) throws InterruptedException {
+        // Has no effect on the node. The first signal links a native call, which would delay the kill.
+        targets.getFirst().node().resume();
         long startNanos = System.nanoTime();
         run.report.addField(
                 "affected_group_count", targets.getFirst().namespaces().size());
@@ -133,7 +135,7 @@ final class MassViewChange implements Scenario {
                     .getReadsAndWrites();
             run.report
                     .addLatencies(fault + "_failover", latencies)
-                    .addField(fault + "_timeline_p99_ms", measureTimeline(run, target, faultNanos));
+                    .addReport(fault + "_timeline_p99_ms", measureTimeline(run, target, faultNanos));
             run.reportLimitedTime(
                     fault + "_time_to_serve_ms",
                     run.measureMillisToServe(target.namespaces(), faultNanos, stoppedNanos, rejoinNanos),
@@ -142,17 +144,15 @@ final class MassViewChange implements Scenario {
     }
 
     /** Returns the p99 of the operations scheduled in each step, by the step's offset from the fault. */
-    private static Map<Long, Long> measureTimeline(ScenarioRun run, Target target, long faultNanos) {
-        Map<Long, Long> timeline = new TreeMap<>();
+    private static Report measureTimeline(ScenarioRun run, Target target, long faultNanos) {
+        Report timeline = new Report();
         for (long millis = TIMELINE_START_MILLIS; millis < TIMELINE_END_MILLIS; millis += TIMELINE_STEP_MILLIS) {
             long startNanos = faultNanos + MILLISECONDS.toNanos(millis);
             long endNanos = startNanos + MILLISECONDS.toNanos(TIMELINE_STEP_MILLIS);
             LatencyDistribution latencies = run.load
                     .measureWindow(startNanos, endNanos, target.namespaces()::contains)
                     .getReadsAndWrites();
-            if (latencies.getCount() > 0) {
-                timeline.put(millis, Math.round(latencies.getPercentileMillis(99)));
-            }
+            timeline.addDecimal(String.valueOf(millis), latencies.getPercentileMillis(99));
         }
         return timeline;
     }
