@@ -240,6 +240,21 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void reconnectionToASilentPrimaryResendsOneCallAtATime() {
+        for (int index = 0; index < 20; index++) {
+            startRead();
+        }
+        assertThat(a.takeAll(RANGE)).hasSize(20);
+        loop.advanceMillis(1_100);
+        startRead();
+        loop.runDueTasks();
+
+        a.dropConnections();
+        loop.advanceMillis(20);
+        assertThat(a.takeAll(RANGE)).hasSize(1);
+    }
+
+    @Test
     void queueThatShedsCallsFailsNewOnesAtOnceUntilItHasDrained() {
         Namespace limited = namespace.withTimeout(Duration.ofMillis(400));
         startRead();

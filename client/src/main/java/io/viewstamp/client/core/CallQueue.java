@@ -187,9 +187,12 @@ final class CallQueue {
         }
     }
 
-    /** Forgets the load of the previous primary. */
-    void resetFlowControl() {
+    void resetWindow() {
         window = new SendWindow();
+    }
+
+    /** Keeps the window: a connection may have failed because of congestion, which resending everything would renew. */
+    void resetFlowControl() {
         serviceIntervalNanos = 0;
         overloadCount = 0;
         pausedUntilNanos = 0;

@@ -199,10 +199,19 @@ public final class NamespaceChannel {
                 openingStreams.add(call, core.getNowNanos());
             }
         }
-        for (CallQueue queue : List.of(renewals, reads, openingStreams, writes.getQueue())) {
+        for (CallQueue queue : listSendingQueues()) {
             queue.rewind();
             queue.resetFlowControl();
         }
+    }
+
+    /** Forgets the congestion on the path to the previous primary. */
+    void resetWindows() {
+        listSendingQueues().forEach(CallQueue::resetWindow);
+    }
+
+    private List<CallQueue> listSendingQueues() {
+        return List.of(renewals, reads, openingStreams, writes.getQueue());
     }
 
     /**

@@ -262,6 +262,7 @@ final class PrimaryLocator {
         NodeConnection newPrimary = address.isEmpty() ? null : core.getConnection(address);
         if (newPrimary != primary) {
             channel.abandonAttempts();
+            channel.resetWindows();
             primary = newPrimary;
         }
     }

@@ -19,10 +19,10 @@ final class SendWindow {
     private static final long MAX_ROUND_TRIP_NANOS = 500 * MILLISECOND_NANOS;
 
     /** Keeps some batching where round trips are long for another reason, such as a slow disk. */
-    private static final int MIN_SIZE_AFTER_DELAY = 4;
+    private static final int MIN_SIZE_AFTER_DELAY = 2;
 
     /** Beyond this, sessions are at risk, and only one attempt is sent at a time. */
-    private static final long SEVERE_ROUND_TRIP_NANOS = 3 * MAX_ROUND_TRIP_NANOS;
+    private static final long SEVERE_ROUND_TRIP_NANOS = 2 * MAX_ROUND_TRIP_NANOS;
 
     private static final long CONGESTION_PERIOD_NANOS = SECOND_NANOS;
 
