@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Initializes the cluster, and then issues a random subset of the administrative commands. */
 final class Administrator {
@@ -33,6 +34,7 @@ final class Administrator {
     private boolean initialized;
     private boolean active;
     private boolean resuming;
+    private @Nullable String resumedNode;
 
     private enum Command {
         RECREATE,
@@ -88,6 +90,10 @@ final class Administrator {
         if (process.scheduler.getNowNanos() >= endNanos) {
             return;
         }
+        // Gossip spreads a resumption, and the only node that knew of it may be the lost one.
+        if (resumedNode != null && !resumedNode.equals(node)) {
+            resumeNode(resumedNode);
+        }
         sendCountedRequest(AdminRequest.newBuilder()
                 .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node).setLost(true)));
         process.scheduleTask(1000, 4000, () -> declareLost(node, endNanos));
@@ -97,6 +103,7 @@ final class Administrator {
     void resumeNode(String node) {
         AdminRequest.Builder request =
                 AdminRequest.newBuilder().setResumeNode(NodeName.newBuilder().setNode(node));
+        resumedNode = node;
         resuming = true;
         process.retryCall(() -> sendRequest(request), _ -> resuming = false);
     }
