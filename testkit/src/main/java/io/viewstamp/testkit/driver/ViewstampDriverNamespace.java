@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Runs the load generator's operations through the public Java client. */
 final class ViewstampDriverNamespace implements DriverNamespace {
@@ -44,7 +45,20 @@ final class ViewstampDriverNamespace implements DriverNamespace {
     public CompletableFuture<Answer> get(String key) {
         RangeRequest range =
                 RangeRequest.newBuilder().setKey(ByteString.copyFromUtf8(key)).build();
-        return raw.call(Request.newBuilder().setRange(range).build()).thenApply(ViewstampDriverNamespace::toAnswer);
+        return mapAnswer(raw.call(Request.newBuilder().setRange(range).build()), ViewstampDriverNamespace::toAnswer);
+    }
+
+    /** Like {@code thenApply}, but without its CompletionException, whose stack trace dominates the cost of a failure. */
+    private static <T> CompletableFuture<Answer> mapAnswer(CompletableFuture<T> future, Function<T, Answer> mapper) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        var _ = future.handle((value, error) -> {
+            try {
+                return error == null ? answer.complete(mapper.apply(value)) : answer.completeExceptionally(error);
+            } catch (RuntimeException e) {
+                return answer.completeExceptionally(e);
+            }
+        });
+        return answer;
     }
 
     private static Answer toAnswer(Response response) {
@@ -58,14 +72,14 @@ final class ViewstampDriverNamespace implements DriverNamespace {
 
     @Override
     public CompletableFuture<Answer> put(String key, ByteString value) {
-        return namespace.putAsync(ByteString.copyFromUtf8(key), value).thenApply(Answer::written);
+        return mapAnswer(namespace.putAsync(ByteString.copyFromUtf8(key), value), Answer::written);
     }
 
     @Override
     public CompletableFuture<Answer> compareAndSet(String key, ByteString value, long expectedRevision) {
-        return namespace
-                .compareAndSetAsync(ByteString.copyFromUtf8(key), value, expectedRevision)
-                .thenApply(result -> result.succeeded()
+        return mapAnswer(
+                namespace.compareAndSetAsync(ByteString.copyFromUtf8(key), value, expectedRevision),
+                result -> result.succeeded()
                         ? Answer.written(result.revision())
                         : new Answer(
                                 result.revision(),
@@ -76,10 +90,9 @@ final class ViewstampDriverNamespace implements DriverNamespace {
 
     @Override
     public CompletableFuture<Answer> putFenced(String key, ByteString value, String election, long token) {
-        return namespace
-                .withFence(new FencingToken(election, token))
-                .putAsync(ByteString.copyFromUtf8(key), value)
-                .thenApply(Answer::written);
+        return mapAnswer(
+                namespace.withFence(new FencingToken(election, token)).putAsync(ByteString.copyFromUtf8(key), value),
+                Answer::written);
     }
 
     @Override
