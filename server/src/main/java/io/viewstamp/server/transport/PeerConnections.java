@@ -59,7 +59,9 @@ final class PeerConnections {
         PeerLink link = getLink(node, envelope.message().isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION);
         encodeBuffer.clear().writeLong(groupId);
         try {
-            MessageCodec.encode(envelope, new ByteBufOutputStream(encodeBuffer));
+            if (!Boolean.getBoolean("viewstamp.variant.protobuf") || !ProtobufCodec.tryEncode(envelope, encodeBuffer)) {
+                MessageCodec.encode(envelope, new ByteBufOutputStream(encodeBuffer));
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
