@@ -34,16 +34,12 @@ final class Primary implements Role {
 
     private boolean serving;
 
-    /** Every lease of an earlier primary began before this role did, so it has ended by this time. */
-    private final long earlierLeaseEndNanos;
-
     /** The log ends with a reconfiguration, the last entry of its epoch. */
     private boolean epochEnding;
 
     Primary(ReplicaContext context) {
         this.context = context;
         state = context.state;
-        earlierLeaseEndNanos = context.host.getNanoTime() + ReadRounds.LEASE_NANOS * 11 / 10;
         context.getOtherMembers().forEach(member -> backups.add(new BackupProgress(context, member)));
         // All groups of a node rank their backups alike, so that their read rounds share writes.
         backups.sort(Comparator.comparingInt(backup -> (context.self + backup.node).hashCode() * HASH_MULTIPLIER));
@@ -128,17 +124,13 @@ final class Primary implements Role {
         long quorumOpNumber =
                 Quorums.getQuorumValue(state.getDurableOpNumber(), backups, BackupProgress::getDurableOpNumber);
         state.commitThrough(quorumOpNumber);
-        if (!serving && !epochEnding && quorumOpNumber >= firstOpNumber && !isAwaitingEarlierLease()) {
+        if (!serving && !epochEnding && quorumOpNumber >= firstOpNumber) {
             serving = true;
             context.host.onServingChanged(true);
         }
         if (reconfiguration != null && reconfiguration.barrierOpNumber != 0) {
             proposeIfReady(reconfiguration);
         }
-    }
-
-    private boolean isAwaitingEarlierLease() {
-        return Boolean.getBoolean("viewstamp.variant.lease") && context.host.getNanoTime() - earlierLeaseEndNanos < 0;
     }
 
     @Override
@@ -150,13 +142,7 @@ final class Primary implements Role {
 
     @Override
     public void flush() {
-        int missingCount =
-                Boolean.getBoolean("viewstamp.variant.thrifty") ? context.getQuorumSize() - 1 : backups.size();
-        for (int index = 0; index < backups.size() && missingCount > 0; index++) {
-            BackupProgress backup = backups.get(index);
-            backup.sendPrepares();
-            missingCount -= backup.isJoined() && context.host.isReachable(backup.node) ? 1 : 0;
-        }
+        backups.forEach(BackupProgress::sendPrepares);
         readRounds.flush();
     }
 
@@ -165,16 +151,12 @@ final class Primary implements Role {
         int responsiveCount = 1;
         int reachableCount = 1;
         for (BackupProgress backup : backups) {
-            backup.sendPrepares();
             backup.retransmit();
             backup.checkForStall();
             responsiveCount += backup.isResponsive() ? 1 : 0;
             reachableCount += context.host.isReachable(backup.node) ? 1 : 0;
         }
         readRounds.tick();
-        if (!serving) {
-            onDurable();
-        }
         if (reconfiguration != null && reconfiguration.isExpired()) {
             reconfiguration = null;
         }

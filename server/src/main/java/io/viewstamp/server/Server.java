@@ -39,12 +39,7 @@ public final class Server implements AutoCloseable {
     private Server(ServerOptions options, InetSocketAddress listenAddress, WatermarkStore watermarkStore) {
         this.options = options;
         String name = options.identity().name();
-        runtime = new NettyRuntime(
-                name,
-                listenAddress,
-                Integer.getInteger("viewstamp.variant.loops", options.eventLoopCount()),
-                options.security(),
-                this::exit);
+        runtime = new NettyRuntime(name, listenAddress, options.eventLoopCount(), options.security(), this::exit);
         StorageEnvironment environment = new StorageEnvironment(
                 new LocalDataDirectory(options.dataDirectory()),
                 watermarkStore,
@@ -52,8 +47,6 @@ public final class Server implements AutoCloseable {
                 runtime.createExecutor("checkpoint", 1),
                 runtime::getNanoTime,
                 runtime.createRandom());
-        io.viewstamp.server.hosting.LoopStorage.setNodeEnvironment(environment);
-        VariantFile.startPolling();
         StorageOptions storageOptions = StorageOptions.createDefault(name, options.trustDisk());
         node = new Node(
                 options.identity(), NodeOptions.DEFAULT, storageOptions, environment, runtime, options.observer());

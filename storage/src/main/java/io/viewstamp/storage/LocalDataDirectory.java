@@ -102,21 +102,7 @@ public final class LocalDataDirectory implements DataDirectory {
     /** Uses direct I/O where the file system allows it; blocks must then be multiples of 4 KiB. */
     @Override
     public DataFile openForBlockWriting(String name) throws IOException {
-        if (Boolean.getBoolean("viewstamp.variant.buffered")) {
-            return openForWriting(name);
-        }
         try {
-            if (Boolean.getBoolean("viewstamp.variant.dsync")) {
-                return new SynchronousFile(new ChannelFile(
-                        name,
-                        FileChannel.open(
-                                path.resolve(name),
-                                CREATE,
-                                WRITE,
-                                java.nio.file.StandardOpenOption.DSYNC,
-                                getDirectOption()),
-                        true));
-            }
             if (DIRECT_ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
                 return new ChannelFile(
                         name, FileChannel.open(path.resolve(name), CREATE, WRITE, getDirectOption()), true);
@@ -190,37 +176,6 @@ public final class LocalDataDirectory implements DataDirectory {
             ALIGNED_BUFFER.set(buffer);
         }
         return buffer.clear().put(source, offset, length).flip();
-    }
-
-    /** Returns a directory inside this one. */
-    public LocalDataDirectory resolveChild(String name) {
-        return new LocalDataDirectory(path.resolve(name));
-    }
-
-    /** A file opened with O_DSYNC, whose writes are durable when they return. */
-    private record SynchronousFile(DataFile file) implements DataFile {
-        @Override
-        public long getSizeBytes() throws IOException {
-            return file.getSizeBytes();
-        }
-
-        @Override
-        public void read(long position, byte[] target, int offset, int length) throws IOException {
-            file.read(position, target, offset, length);
-        }
-
-        @Override
-        public void write(long position, byte[] source, int offset, int length) throws IOException {
-            file.write(position, source, offset, length);
-        }
-
-        @Override
-        public void sync() {}
-
-        @Override
-        public void close() throws IOException {
-            file.close();
-        }
     }
 
     private record ChannelFile(String name, FileChannel channel, boolean direct) implements DataFile {

@@ -101,24 +101,8 @@ public final class MemberSelector {
                         host.getRandom().nextInt()));
             }
         }
-        if (!stayingMembers.isEmpty() && Boolean.getBoolean("viewstamp.variant.cells")) {
-            long cellIndex = getCellIndex(stayingMembers.getFirst());
-            if (candidates.stream().anyMatch(candidate -> getCellIndex(candidate.node()) == cellIndex)) {
-                candidates.removeIf(candidate -> getCellIndex(candidate.node()) != cellIndex);
-            }
-        }
         candidates.sort(stayingMembers.isEmpty() ? PRIMARY_ORDER : BACKUP_ORDER);
         return candidates;
-    }
-
-    /** A cell has two nodes of each zone. */
-    private long getCellIndex(String node) {
-        List<String> self = List.of(node);
-        long index = 0;
-        for (MemberEntry entry : cluster.membership().getEntries()) {
-            index += entry.getName().compareTo(node) < 0 ? cluster.countZoneOverlap(entry.getName(), self) : 0;
-        }
-        return index / 2;
     }
 
     private List<String> addMembers(List<String> initialMembers, int replicaCount) {

@@ -44,9 +44,7 @@ public final class ClusterController implements ControlPlane {
                 identity.zone(),
                 identity.etcdAddresses(),
                 identity.seeds(),
-                identity.replacementTimeout(),
-                ManagerSettings.DEFAULT_FAILURE_TIMEOUT,
-                Integer.getInteger("viewstamp.variant.peers", ManagerSettings.DEFAULT_PREFERRED_PEER_COUNT));
+                identity.replacementTimeout());
         this.rpc = new NodeRpc(identity.name(), dataPlane, scheduler, new MessageReceiver());
         this.manager = new GossipManager(settings, new ManagerEnvironment(), new ReplicaAdapter(dataPlane));
         this.context = new ControlContext(identity, dataPlane, manager, scheduler, rpc);

@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeInstance {
     private static final Logger LOG = LoggerFactory.getLogger(NodeInstance.class);
-    private static final boolean WAL_PER_LOOP = Boolean.getBoolean("viewstamp.variant.loopwal");
     private static final int MAX_FORWARDED_MESSAGE_COUNT = 65_536;
 
     /** Further clients are refused, so that they do not take the file descriptors that peers and the WAL need. */
@@ -90,11 +89,7 @@ public final class NodeInstance {
                 this::callControlPlane,
                 supervisor::onExitRequired);
         for (Loop loop : transport.getReplicaLoops()) {
-            replicaLoops.add(
-                    WAL_PER_LOOP
-                            ? LoopStorage.createReplicaLoop(
-                                    loop, transport.getReplicaLoops().size(), context, this, supervisor)
-                            : new ReplicaLoop(loop, transport.getReplicaLoops().size(), context));
+            replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context));
         }
         controlDurability = new DurabilityQueue(transport.getControlLoop());
         dataPlane = new LocalDataPlane(context, runtime, replicaLoops, controlDurability);
@@ -185,10 +180,8 @@ public final class NodeInstance {
 
     /** Called on the WAL's thread. */
     public void onDurable(long writeSequence) {
-        if (!WAL_PER_LOOP) {
-            for (ReplicaLoop replicaLoop : replicaLoops) {
-                replicaLoop.getDurability().onDurable(writeSequence);
-            }
+        for (ReplicaLoop replicaLoop : replicaLoops) {
+            replicaLoop.getDurability().onDurable(writeSequence);
         }
         controlDurability.onDurable(writeSequence);
     }

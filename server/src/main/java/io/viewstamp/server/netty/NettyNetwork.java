@@ -18,8 +18,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.NetUtil;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.NodeSecurity;
@@ -41,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** TCP connections. {@link #initializeChannel} builds the pipeline of every connection, in either direction. */
 final class NettyNetwork implements Network {
-    static final boolean IO_URING = Boolean.getBoolean("viewstamp.variant.uring");
-
     private static final int CONNECT_TIMEOUT_MILLIS = 5000;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
@@ -73,9 +69,8 @@ final class NettyNetwork implements Network {
 
     @Override
     public Listener listen(Function<EventLoop, ConnectionHandler> handlerFactory) throws IOException {
-        ChannelFactory<ServerChannel> factory = IO_URING
-                ? IoUringServerSocketChannel::new
-                : Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+        ChannelFactory<ServerChannel> factory =
+                Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
         ChannelFuture bound = new ServerBootstrap()
                 .group(replicaGroup)
                 .channelFactory(factory)
@@ -161,9 +156,7 @@ final class NettyNetwork implements Network {
     }
 
     private void connectResolved(NettyEventLoop loop, InetSocketAddress address, ConnectionHandler handler) {
-        ChannelFactory<Channel> factory = IO_URING
-                ? IoUringSocketChannel::new
-                : Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
+        ChannelFactory<Channel> factory = Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
         var _ = new Bootstrap()
                 .group(loop.executor())
                 .channelFactory(factory)

@@ -7,7 +7,6 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
@@ -54,9 +53,7 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
             Consumer<String> exitHandler) {
         this.nodeName = nodeName;
         this.exitHandler = exitHandler;
-        IoHandlerFactory ioHandler = NettyNetwork.IO_URING
-                ? IoUringIoHandler.newFactory()
-                : Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        IoHandlerFactory ioHandler = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         controlGroup = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(nodeName + "-control"), ioHandler);
         replicaGroup = new MultiThreadIoEventLoopGroup(
                 replicaLoopCount, new DefaultThreadFactory(nodeName + "-replica"), ioHandler);

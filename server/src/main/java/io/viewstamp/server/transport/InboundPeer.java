@@ -42,16 +42,6 @@ final class InboundPeer implements ChannelListener {
         if (length == 0) {
             return;
         }
-        if (!control && length > Long.BYTES && buffer[offset + Long.BYTES] != 0) {
-            transport
-                    .getListener()
-                    .onReplicationMessage(
-                            channel.getLoop(),
-                            node,
-                            ByteBuffer.wrap(buffer).getLong(offset),
-                            ProtobufCodec.decode(buffer, offset + Long.BYTES, length - Long.BYTES));
-            return;
-        }
         ByteBufInputStream input = new ByteBufInputStream(Unpooled.wrappedBuffer(buffer, offset, length));
         if (control) {
             long clusterId = input.readLong();

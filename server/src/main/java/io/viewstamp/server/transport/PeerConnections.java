@@ -59,9 +59,7 @@ final class PeerConnections {
         PeerLink link = getLink(node, envelope.message().isBulk() ? Purpose.STATE_TRANSFER : Purpose.REPLICATION);
         encodeBuffer.clear().writeLong(groupId);
         try {
-            if (!Boolean.getBoolean("viewstamp.variant.protobuf") || !ProtobufCodec.tryEncode(envelope, encodeBuffer)) {
-                MessageCodec.encode(envelope, new ByteBufOutputStream(encodeBuffer));
-            }
+            MessageCodec.encode(envelope, new ByteBufOutputStream(encodeBuffer));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -5,13 +5,8 @@ import io.viewstamp.testkit.driver.DriverAdmin.GroupPosition;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.WindowStatistics;
 import io.viewstamp.testkit.workload.Workload;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,16 +37,8 @@ final class Benchmark {
     }
 
     void measureFixedRate() throws InterruptedException {
-        if (System.getProperty("viewstamp.sweep") != null) {
-            Thread.ofPlatform().daemon().start(this::cycleVariantsDuringWarmUp);
-        }
         run.startLoadWithWarmUp(toDuration(workload.warmUpSeconds()));
         Map<String, GroupPosition> before = run.getAdmin().getGroupPositions();
-        if (System.getProperty("viewstamp.sweep") != null) {
-            sweepVariants();
-            reportGroupChanges(before);
-            return;
-        }
         LOG.info("measuring for {} s", workload.durationSeconds());
         Measurement measurement = measureAndStop();
         reportMeasurement(measurement);
@@ -60,93 +47,6 @@ final class Benchmark {
                     .addField("lost_grant_count", measurement.window().getLostGrantCount());
         }
         reportGroupChanges(before);
-    }
-
-    private record Step(
-            String variant,
-            long startNanos,
-            long endNanos,
-            double serverCores,
-            double generatorCores,
-            long segmentCount) {}
-
-    /** Lets the JIT compiler see every variant. */
-    private void cycleVariantsDuringWarmUp() {
-        String[] variants = System.getProperty("viewstamp.sweep").split(",", -1);
-        try {
-            for (int second = 0; second < workload.warmUpSeconds() - 2; second++) {
-                Files.writeString(
-                        Path.of(System.getProperty("viewstamp.variant.file")), variants[second % variants.length]);
-                Thread.sleep(1000);
-            }
-        } catch (IOException | InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    /** Measures one window for each variant in turn, and prints a line for each. */
-    private void sweepVariants() throws InterruptedException {
-        List<Step> steps = new ArrayList<>();
-        try {
-            if (Boolean.getBoolean("viewstamp.sweep.saturated")) {
-                run.stopLoad();
-                run.startSaturatingLoad();
-            }
-            for (int round = 0; round < Integer.getInteger("viewstamp.sweep.rounds", 3); round++) {
-                List<String> variants = new ArrayList<>(
-                        List.of(System.getProperty("viewstamp.sweep").split(",", -1)));
-                Collections.shuffle(variants);
-                for (String variant : variants) {
-                    Files.writeString(Path.of(System.getProperty("viewstamp.variant.file")), variant);
-                    Thread.sleep(1500);
-                    Duration serverStart = getServerCpuTime();
-                    Duration generatorStart = run.getGeneratorCpuTime();
-                    long segmentCount = readSegmentCount();
-                    long startNanos = System.nanoTime();
-                    Thread.sleep(toDuration(workload.durationSeconds()));
-                    long endNanos = System.nanoTime();
-                    double elapsedNanos = (double) (endNanos - startNanos);
-                    steps.add(new Step(
-                            variant,
-                            startNanos,
-                            endNanos,
-                            getServerCpuTime().minus(serverStart).toNanos() / elapsedNanos,
-                            run.getGeneratorCpuTime().minus(generatorStart).toNanos() / elapsedNanos,
-                            readSegmentCount() - segmentCount));
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        run.stopLoad();
-        List<WindowStatistics> windows = steps.parallelStream()
-                .map(step -> run.measureWindow(step.startNanos(), step.endNanos(), _ -> true))
-                .toList();
-        for (int index = 0; index < steps.size(); index++) {
-            Step step = steps.get(index);
-            WindowStatistics window = windows.get(index);
-            LOG.info("SWEEP %s %.0f %d %.2f %.2f %.2f %.2f %.2f %.2f %.0f"
-                    .formatted(
-                            step.variant(),
-                            window.getAchievedOpsPerSecond(),
-                            window.getFailedCount(),
-                            step.serverCores(),
-                            step.generatorCores(),
-                            window.getReads().getPercentileMillis(50),
-                            window.getReads().getPercentileMillis(99),
-                            window.getWrites().getPercentileMillis(50),
-                            window.getWrites().getPercentileMillis(99),
-                            step.segmentCount() * 1e9 / (step.endNanos() - step.startNanos())));
-        }
-    }
-
-    /** Returns the number of TCP segments that this machine has received. */
-    private static long readSegmentCount() throws IOException {
-        List<String> lines = Files.readAllLines(Path.of("/proc/net/snmp")).stream()
-                .filter(line -> line.startsWith("Tcp:"))
-                .toList();
-        return Long.parseLong(
-                lines.get(1).split(" ", -1)[List.of(lines.get(0).split(" ", -1)).indexOf("InSegs")]);
     }
 
     /** Reports the figures of the highest rate that passed or, if none did, of the lowest rate tried. */
