@@ -39,8 +39,7 @@ class ReconfigurationTest extends ScriptedGroupTest {
     @Test
     void doesNotShrinkToMembersWhoseFailureIsNotYetDetected() {
         group.reconfigure("A", "B", "C", "D", "E");
-        b.paused = true;
-        c.paused = true;
+        group.dropRule = packet -> packet.to().equals("B") || packet.to().equals("C");
         group.requestMembers("A", "B", "C");
         group.run(1_000);
         group.commit("w");
