@@ -31,6 +31,67 @@ a lost shard, and all operations succeeded 2 s after the overload.
 | 300f378 | 29 | 152,000 | 212,000 | 99.3%, p99 874 ms | 654 MB | Passed |
 | fcc98fd, idle machine | 29 | 165,000 | 250,000 | 98.7% | 672 MB | Failed the limit of 99% |
 
-**Open.** Only one run has passed, and narrowly. The neighbours of a hot namespace wait almost a whole timeout; the cause
-is not known. Goodput under overload still exceeds the measured peak by 40%, so the offered load is only 2.1 times the
-best rate seen.
+## The neighbours of a hot namespace
+
+A throwaway driver ran single phases on an 8-core VM, with 3 cores for the nodes and 5 for the generators. It split each
+latency into the generator's delay and the call's own duration, by the node of the primary. Nearly all failures were writes
+to namespaces whose primary shared the hot one's node, whether or not they shared a connection with it.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| The client's window doubled every round trip, also right after a rejection. | 1 to 8 MB in the sockets' receive queues, where admission control cannot see them | `SendWindow` grows by one per round trip for 1 s after a sign of congestion. |
+| The hot group kept the loop above half its limit. Each connection of a neighbour then had a share of a few requests, and a rejected write pauses its whole pipeline. | On a slower VM, 4 to 8% of the neighbours' writes still failed after the other changes, and under 0.1% of their reads | `AdmissionControl` applies shares per connection only to a group above its own share. |
+| One iteration served all that the hot group had been admitted, and every request takes several iterations. | See the quantum below | `GroupRequests` dispatches at most 512 reads and 512 writes per group and iteration. Renewals are exempt. |
+| The client held each call that was bound to fail until its deadline, so the generators kept a second of the load in their heaps. | 16 s of collection pauses per generator in 27 s at 400,000 operations/s | A queue that already sheds calls fails a new one at once if it would wait for a quarter of its timeout. |
+| `thenApply` wraps each failure in a `CompletionException` with a stack trace. | Without stack traces, at 355,000 operations/s: 2.5 instead of 3.2 generator cores, and 0.9 instead of 3.1 s of pauses | The load generator maps its results without `thenApply`. |
+
+Three alternating runs offered 200,000 operations/s to the hot namespace and 50,000 to the others. The new build has the
+first four changes, and also a change of the log's memory layout that shortens the nodes' pauses. The figures are for the
+neighbours on the hot node, without the generator's delay.
+
+| | 2dbb151 | New |
+|---|---|---|
+| Failed writes | 0.02 to 1.8% | 0.00% |
+| p50 | 50 to 85 ms | 23 to 28 ms |
+| p99 of reads | 243 to 380 ms | 101 to 117 ms |
+| p99 of writes | 385 to 786 ms | 102 to 117 ms |
+| p99 of the generator's delay | 111 to 221 ms | 24 to 32 ms |
+| Total goodput | 162,000 to 175,000 | 166,000 to 171,000 |
+
+The window, the shares and the early failures were not measured apart. The quantum was, in single runs:
+
+| Offered to the hot namespace and the others | Quantum | Hot goodput | Neighbours' p50 | Their p99 |
+|---|---|---|---|---|
+| 200,000 and 34,000 | None | 169,000 | 22 to 25 ms | 87 to 96 ms |
+| | 128 | 69,000 | 13 to 14 ms | 54 to 62 ms |
+| 300,000 and 55,000 | None | 105,000 | 37 to 43 ms | 145 to 319 ms |
+| | 512 | 110,000 | 27 to 28 ms | 128 to 134 ms |
+
+A quantum of 128 gives the neighbours the lowest latency, but the hot group loses its batches and over half its goodput.
+
+## The peak
+
+The probes stopped once 15% of the operations failed. But goodput keeps rising after that, as batches grow and the less
+busy nodes saturate too: with three nodes on one core it was 55,000, 73,000, 100,000 and 85,000 at 100,000, 150,000,
+225,000 and 400,000 offered. The probes now continue to three times the best rate. The overload is 3.45 times that rate,
+and the scenario fails unless it is at least 3 times the best goodput of the whole run.
+
+## Renewals behind a congested network
+
+A node can prefer a renewal only once it has read it. To move the queue into the network, the proxy limited the link from
+the clients to each node to 400 KB/s, under 20,000 operations/s, about five times what it carries. Timeout and TTL were
+10 s. These are single runs of 33 to 38 s with 1,200 sessions.
+
+| Client | Expired sessions, goodput | The same with 700 B values |
+|---|---|---|
+| 2dbb151 | 1,153; 2,200 | 1,200; 870 |
+| An attempt older than 500 ms halves the window, down to 4 | 61; 5,400 | |
+| And one older than 1.5 s sets it to 1 | 18; 4,500 | 58; 3,200 |
+| Down to 2; to 1 after 1 s; a reconnection keeps the window | 0; 4,400 | 60 and 22; 3,200 |
+
+The remaining expiries were first blamed on values of 64 KiB ahead of a renewal, but fixed sizes made them more frequent.
+In the one run with a timeline, all fell within the first 12 s and none in the following 26 s. So they are attributed to
+what the clients send before the first sign of congestion. A small initial window would limit that, and would slow every
+burst on a healthy cluster; it was not tried. A connection for renewals alone would double the connections, and does not
+help where the queue is shared. The cost of the choice: where every round trip exceeds 500 ms, a client has only one or
+two reads and as many writes in flight per namespace.

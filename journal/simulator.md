@@ -14,7 +14,7 @@ management layer. Real processes reach few such interleavings, and cannot repeat
 | Disk timing | Suspend inside a system call, or delay whole tasks | Delay whole tasks, which needs no threads. A crash inside a task is an `Error` thrown by the n-th file operation. |
 | When faults occur | Uniformly, or at transitions | Both. Each seed enables a random subset of faults, and some follow a protocol event, a commit or another fault within milliseconds. |
 | Bound on losses | One node at a time, or per configuration | Per configuration, retired ones included, so that two members of five can lose state. |
-| Liveness | After all faults, or under one that stays | Both in turn. In a quarter of the seeds the second phase destroys a node, reboots others and declares the loss. |
+| Liveness | After all faults, or under one that stays | Both in turn. The second phase keeps faults on up to three nodes, a minority of each namespace. In a quarter of the seeds it instead destroys a node, reboots others and declares the loss. |
 
 Besides the clients' history, a run checks that replicas execute the same command at each op-number, agree on each
 epoch's members and write identical checkpoints, and that no unchecked exception is thrown or logged.
@@ -67,4 +67,29 @@ missed now have one; neither version verifies that the superseded start was not 
 In the first 989,400 of the million, every protocol event but one occurred. The rarest were
 `GROUP_RECOVERY_FETCHED_EPOCH_START` (147), `LEARNER_DISMISSED` (2,465) and `CHECKPOINT_DOWNLOAD_FAILED` (27,293), and
 refusal after more than f losses was checked 197,569 times. `INCARNATION_SUPERSEDED` never occurred: it needs a second
-process with one name, or a node that returns after it was declared lost, and only scripted tests have those.
+process with one name, or a node that returns after it was declared lost, and only scripted tests had those.
+
+## A faulty minority
+
+The second liveness phase first kept one node down, paused, isolated or with a stalled disk. It now gives each node of a
+minority one of nine faults, among them a full disk, a stalled thread, and one-way and partial partitions. A partial
+partition spares the clients' links, as no node forwards requests. In a tenth of the seeds a node is also declared lost
+while it is only killed, paused or isolated, and then returns, which reaches `INCARNATION_SUPERSEDED`.
+
+| Frequency | Finding | Fix |
+|---|---|---|
+| 1 of 8,000 seeds | A primary of five was cut off from two backups, and a third had a stalled disk but still answered. The primary saw a quorum, and two suspicions are no quorum, so the group never committed again, although three members were healthy and connected. | A backup does not count once it has owed a sync for 3 s while the failure detector reports it. `ViewChangeTest` |
+| 1 of 3,000 | A group of five shrank to three, two of which had failed 300 ms earlier and still looked caught up. | A quorum of the next configuration must first sync a no-op. `ReconfigurationTest` |
+
+Three checks were wrong for the new faults, and were changed after they had failed:
+
+- A reconfiguration that is proposed within 100 ms of the faults can still give the faulty nodes a majority, and no
+  protocol prevents that. Such a run skips the remaining progress checks, and counts as
+  `liveness.majority_lost_by_reconfiguration`: about 1 seed in 10,000. One faulty node can never cause it.
+- A superseded node exits when the first of its replicas is durably recovering. Another may have been recovering only in
+  memory, has sent nothing since, and resumes from its disk as if the news had not arrived. The check that a recovery
+  never ends in an old view now forgets a recovery when its process stops, but only if it began with this event. Such a
+  node may therefore exit more than once.
+- A removed node does not count toward the majority of nodes that a later declaration needs. The simulated operator now
+  runs `node resume` for a node that has returned, and repeats it during the next declaration, because the only node that
+  knew of it may be the lost one.
