@@ -44,6 +44,15 @@ final class KeyRange {
         return isSingleKey ? order == 0 : order >= 0 && (end == null || Records.compareToKey(record, end) < 0);
     }
 
+    boolean containsRange(KeyRange other) {
+        if (other.isSingleKey) {
+            return containsKey(other.start);
+        }
+        return !isSingleKey
+                && Arrays.compareUnsigned(start, other.start) <= 0
+                && (end == null || (other.end != null && Arrays.compareUnsigned(other.end, end) <= 0));
+    }
+
     /** Returns a prefix of every key in the range; for a prefix query, that prefix. */
     ByteString getCommonPrefix() {
         if (end == null) {

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,9 @@ final class KeyStore {
 
     /** The ephemeral keys by session id; derived from the records. */
     private final Long2ObjectOpenHashMap<TreeSet<ByteString>> sessionKeys = new Long2ObjectOpenHashMap<>();
+
+    /** Of the last range that was read at a past revision, for its next page. A compaction past it frees it. */
+    private @Nullable UndoIndex lastUndoIndex;
 
     private long revision;
     private long compactRevision;
@@ -163,6 +165,9 @@ final class KeyStore {
         }
         compactRevision = targetRevision;
         history.removeBefore(targetRevision);
+        if (lastUndoIndex != null && lastUndoIndex.revision < targetRevision) {
+            lastUndoIndex = null;
+        }
     }
 
     private void checkReadable(long targetRevision) {
@@ -187,20 +192,22 @@ final class KeyStore {
     /** Returns the keys of {@code range} at {@code targetRevision}; with 0, including the pending changes. */
     RangeView getView(KeyRange range, long targetRevision) {
         if (targetRevision == 0) {
-            return new RangeView(tree, range, List.of());
+            return RangeView.ofCurrentRecords(tree, range);
         }
         checkReadable(targetRevision);
         byte[] current = range.isSingleKey ? tree.get(range.start) : null;
         if (current != null && Records.getModRevision(current) <= targetRevision) {
-            return new RangeView(tree, range, List.of());
+            return RangeView.ofCurrentRecords(tree, range);
         }
-        TreeMap<byte[], History.Change> firstChanges = new TreeMap<>(Records::compareKeys);
-        for (int index = history.findRevision(targetRevision + 1); index < history.getChangeCount(); index++) {
-            byte[] keyRecord = history.getKeyRecord(index);
-            if (range.containsRecord(keyRecord) && !firstChanges.containsKey(keyRecord)) {
-                firstChanges.put(keyRecord, history.getChange(index));
-            }
+        // A pending change may be rolled back.
+        boolean isCommitted = pendingChangeCount == 0;
+        UndoIndex index = isCommitted && lastUndoIndex != null && lastUndoIndex.canAnswer(targetRevision, range)
+                ? lastUndoIndex
+                : new UndoIndex(targetRevision, range);
+        if (isCommitted && !range.isSingleKey) {
+            lastUndoIndex = index;
         }
-        return new RangeView(tree, range, new ArrayList<>(firstChanges.values()));
+        index.addChanges(history);
+        return index.getView(tree, range);
     }
 }

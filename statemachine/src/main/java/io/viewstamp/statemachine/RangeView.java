@@ -1,51 +1,74 @@
 package io.viewstamp.statemachine;
 
-import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a range at one revision; valid until the next change.
  *
- * @param laterChanges in key order, the first change after that revision of each key in the range that has one
+ * @param pastRecords in key order, the state at that revision of each key that has changed since; a tombstone if absent
+ * @param countCorrections add up to the range's key count at that revision minus its current one
  */
-record RangeView(KeyTree tree, KeyRange range, List<History.Change> laterChanges) {
+record RangeView(
+        KeyTree tree, KeyRange range, SequencedCollection<byte[]> pastRecords, Collection<Integer> countCorrections) {
+    static RangeView ofCurrentRecords(KeyTree tree, KeyRange range) {
+        return new RangeView(tree, range, List.of(), List.of());
+    }
+
     int countRecords() {
         int count = tree.countRecords(range);
-        for (History.Change change : laterChanges) {
-            count += (change.previous == null ? 0 : 1) - (tree.get(Records.copyKey(change.record)) == null ? 0 : 1);
+        for (int correction : countCorrections) {
+            count += correction;
         }
         return count;
     }
 
     /** Visits records in key order until {@code visitor} returns false, in which case the result is false. */
     boolean scan(boolean descending, Predicate<byte[]> visitor) {
-        if (laterChanges.isEmpty()) {
+        if (pastRecords.isEmpty()) {
             return tree.scan(range, descending, visitor);
         }
-        ArrayDeque<History.Change> changes = new ArrayDeque<>(descending ? laterChanges.reversed() : laterChanges);
-        boolean proceed = tree.scan(range, descending, record -> {
-            while (!changes.isEmpty()) {
-                int order = Records.compareKeys(changes.getFirst().record, record);
-                if (descending ? order < 0 : order > 0) {
+        Merger merger = new Merger((descending ? pastRecords.reversed() : pastRecords).iterator(), descending, visitor);
+        return tree.scan(range, descending, merger::visitUpTo) && merger.visitUpTo(null);
+    }
+
+    /** Merges the past records into a scan of the current ones, which they replace. */
+    private static final class Merger {
+        private final Iterator<byte[]> pastRecords;
+        private final boolean descending;
+        private final Predicate<byte[]> visitor;
+        private byte @Nullable [] nextPastRecord;
+
+        Merger(Iterator<byte[]> pastRecords, boolean descending, Predicate<byte[]> visitor) {
+            this.pastRecords = pastRecords;
+            this.descending = descending;
+            this.visitor = visitor;
+            this.nextPastRecord = pastRecords.next();
+        }
+
+        /** Visits all keys up to and including that of {@code current}; with null, all that remain. */
+        boolean visitUpTo(byte @Nullable [] current) {
+            while (nextPastRecord != null) {
+                byte[] past = nextPastRecord;
+                int order = current == null
+                        ? -1
+                        : (descending ? Records.compareKeys(current, past) : Records.compareKeys(past, current));
+                if (order > 0) {
                     break;
                 }
-                if (!visitPrevious(changes.removeFirst(), visitor)) {
+                nextPastRecord = pastRecords.hasNext() ? pastRecords.next() : null;
+                if (!Records.isTombstone(past) && !visitor.test(past)) {
                     return false;
                 }
                 if (order == 0) {
                     return true;
                 }
             }
-            return visitor.test(record);
-        });
-        while (proceed && !changes.isEmpty()) {
-            proceed = visitPrevious(changes.removeFirst(), visitor);
+            return current == null || visitor.test(current);
         }
-        return proceed;
-    }
-
-    private static boolean visitPrevious(History.Change change, Predicate<byte[]> visitor) {
-        return change.previous == null || visitor.test(change.previous);
     }
 }

@@ -44,7 +44,7 @@ class KeyModelTest {
     void transactionsAndWatchesMatchTheModelAcrossViewChangesAndSnapshots(long seed) throws IOException {
         random = new Random(seed);
         for (int step = 0; step < 2500; step++) {
-            runTransaction();
+            runTransaction(generateTxn(0));
             int choice = random.nextInt(100);
             if (choice < 2) {
                 openWatch();
@@ -71,8 +71,39 @@ class KeyModelTest {
         }
     }
 
-    private void runTransaction() {
-        TxnRequest txn = generateTxn(0);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void readsAtOnePastRevisionMatchTheModelWhileKeysChange(long seed) {
+        random = new Random(seed);
+        long revision = 1;
+        for (int step = 0; step < 2000; step++) {
+            // Without reads of its own, which would replace the index of the past revision.
+            TxnRequest.Builder writes = TxnRequest.newBuilder();
+            generateTxn(2).getSuccessList().stream()
+                    .filter(operation -> !operation.hasRange())
+                    .forEach(writes::addSuccess);
+            if (random.nextInt(100) == 0) {
+                revision = model.getRevision();
+            }
+            String key = generateKey();
+            TxnOperation.Builder read = TxnOperation.newBuilder()
+                    .setRange(selectRange(key, generateRangeEnd(key))
+                            .setRevision(revision)
+                            .setLimit(random.nextInt(20))
+                            .setDescending(random.nextBoolean())
+                            .setWithCount(true));
+            if (random.nextInt(4) == 0) {
+                // This read sees pending changes, which the put without a session then rolls back.
+                writes.addSuccess(read)
+                        .addSuccess(TxnOperation.newBuilder()
+                                .setPut(putEphemeral("x", "", 99).getPut()));
+            }
+            runTransaction(writes.build());
+            runTransaction(TxnRequest.newBuilder().addSuccess(read).build());
+        }
+    }
+
+    private void runTransaction(TxnRequest txn) {
         Response actual = group.call(write(Command.newBuilder().setTxn(txn)));
         if (actual.getFailure().getMessage().startsWith("duplicate key")) {
             return;
