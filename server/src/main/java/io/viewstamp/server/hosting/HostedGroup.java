@@ -410,7 +410,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
 
     @Override
     public void runInNextIteration(Runnable action) {
-        loop.schedule(0, createServingTask(action));
+        loop.runInNextIteration(createServingTask(action));
     }
 
     private Runnable createServingTask(Runnable action) {
