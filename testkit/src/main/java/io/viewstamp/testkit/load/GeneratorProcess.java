@@ -35,6 +35,9 @@ public final class GeneratorProcess {
                 "-XX:+UseParallelGC",
                 "-XX:+UseTransparentHugePages",
                 "-XX:ActiveProcessorCount=" + (settings.loopsPerProcess() + 2),
+                // As in server.options. One JVM runs a thousand workers, which would all wait for its recompilation.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
                 "-XX:InitialTenuringThreshold=2",
                 "-XX:MaxTenuringThreshold=2",
                 "-Xmn" + youngMegabytes + "m",
