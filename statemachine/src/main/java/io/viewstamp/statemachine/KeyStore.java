@@ -45,6 +45,7 @@ final class KeyStore {
 
     void releaseSnapshot() {
         openSnapshotCount--;
+        tree.releaseSnapshot();
     }
 
     long getRevision() {

@@ -151,6 +151,7 @@ final class KeyTree {
         }
     }
 
+    private @Nullable OffHeapValues values = OffHeapValues.ENABLED ? new OffHeapValues() : null;
     private long generation;
     private Node root = new Node(0, true);
 
@@ -159,7 +160,21 @@ final class KeyTree {
         KeyTree copy = new KeyTree();
         copy.root = root;
         copy.generation = ++generation;
+        copy.values = values;
+        if (values != null) {
+            values.openSnapshot();
+        }
         return copy;
+    }
+
+    void releaseSnapshot() {
+        if (values != null) {
+            values.releaseSnapshot();
+        }
+    }
+
+    private byte[] loadRecord(byte[] stored) {
+        return values == null ? stored : values.loadRecord(stored);
     }
 
     int getRecordCount() {
@@ -172,7 +187,7 @@ final class KeyTree {
             node = node.children[node.findIndex(key)];
         }
         int index = node.search(key, 0);
-        return index >= 0 ? node.records[index] : null;
+        return index >= 0 ? loadRecord(node.records[index]) : null;
     }
 
     /** Stores {@code record} under its key, {@code key}, and returns the record that it replaces. */
@@ -195,10 +210,13 @@ final class KeyTree {
         if (node.isLeaf()) {
             int index = node.search(key, 0);
             if (index >= 0) {
-                previous = node.records[index];
-                node.records[index] = record;
+                previous = loadRecord(node.records[index]);
+                byte[] stored = values == null ? record : values.storeRecord(record, node.records[index]);
+                if (stored != node.records[index]) {
+                    node.records[index] = stored;
+                }
             } else {
-                node.insertSlot(~index, record);
+                node.insertSlot(~index, values == null ? record : values.storeRecord(record, null));
             }
         } else {
             int index = node.findIndex(key);
@@ -242,6 +260,9 @@ final class KeyTree {
             int index = node.search(key, 0);
             if (index < 0) {
                 throw new IllegalStateException("key=" + Arrays.toString(key) + " is not in the tree");
+            }
+            if (values != null) {
+                values.freeStub(node.records[index]);
             }
             node.removeSlot(index);
             return;
@@ -323,14 +344,14 @@ final class KeyTree {
         return scan(root, range.start, range.end, descending, visitor);
     }
 
-    private static boolean scan(
+    private boolean scan(
             Node node, byte @Nullable [] start, byte @Nullable [] end, boolean descending, Predicate<byte[]> visitor) {
         int first = start == null ? 0 : node.findIndex(start);
         int last = end == null ? node.size - 1 : node.findIndex(end) - (node.isLeaf() ? 1 : 0);
         for (int step = 0; step <= last - first; step++) {
             int index = descending ? last - step : first + step;
             boolean proceed = node.isLeaf()
-                    ? visitor.test(node.records[index])
+                    ? visitor.test(loadRecord(node.records[index]))
                     : scan(
                             node.children[index],
                             index == first ? start : null,

@@ -32,7 +32,8 @@ final class Records {
     private Records() {}
 
     static boolean canOverwrite(byte[] record, ByteString value, long sessionId) {
-        return record.length <= MAX_MUTABLE_BYTES
+        return !OffHeapValues.ENABLED
+                && record.length <= MAX_MUTABLE_BYTES
                 && record.length == getKeyEnd(record) + value.size()
                 && getSessionId(record) == sessionId;
     }
@@ -129,7 +130,7 @@ final class Records {
     }
 
     static KeyValue toKeyValue(byte[] source, boolean withValue) {
-        byte[] record = withValue && source.length <= MAX_MUTABLE_BYTES ? source.clone() : source;
+        byte[] record = !OffHeapValues.ENABLED && withValue && source.length <= MAX_MUTABLE_BYTES ? source.clone() : source;
         return KeyValue.newBuilder()
                 .setKey(getKey(record))
                 .setValue(withValue ? getValue(record) : ByteString.EMPTY)
