@@ -45,7 +45,6 @@ final class KeyStore {
 
     void releaseSnapshot() {
         openSnapshotCount--;
-        tree.releaseSnapshot();
     }
 
     long getRevision() {

@@ -151,7 +151,6 @@ final class KeyTree {
         }
     }
 
-    private @Nullable OffHeapValues values = OffHeapValues.ENABLED ? new OffHeapValues() : null;
     private long generation;
     private Node root = new Node(0, true);
 
@@ -160,21 +159,7 @@ final class KeyTree {
         KeyTree copy = new KeyTree();
         copy.root = root;
         copy.generation = ++generation;
-        copy.values = values;
-        if (values != null) {
-            values.openSnapshot();
-        }
         return copy;
-    }
-
-    void releaseSnapshot() {
-        if (values != null) {
-            values.releaseSnapshot();
-        }
-    }
-
-    private byte[] loadRecord(byte[] stored) {
-        return values == null ? stored : values.loadRecord(stored);
     }
 
     int getRecordCount() {
@@ -187,7 +172,7 @@ final class KeyTree {
             node = node.children[node.findIndex(key)];
         }
         int index = node.search(key, 0);
-        return index >= 0 ? loadRecord(node.records[index]) : null;
+        return index >= 0 ? node.records[index] : null;
     }
 
     /** Stores {@code record} under its key, {@code key}, and returns the record that it replaces. */
@@ -210,13 +195,10 @@ final class KeyTree {
         if (node.isLeaf()) {
             int index = node.search(key, 0);
             if (index >= 0) {
-                previous = loadRecord(node.records[index]);
-                byte[] stored = values == null ? record : values.storeRecord(record, node.records[index]);
-                if (stored != node.records[index]) {
-                    node.records[index] = stored;
-                }
+                previous = node.records[index];
+                node.records[index] = record;
             } else {
-                node.insertSlot(~index, values == null ? record : values.storeRecord(record, null));
+                node.insertSlot(~index, record);
             }
         } else {
             int index = node.findIndex(key);
@@ -260,9 +242,6 @@ final class KeyTree {
             int index = node.search(key, 0);
             if (index < 0) {
                 throw new IllegalStateException("key=" + Arrays.toString(key) + " is not in the tree");
-            }
-            if (values != null) {
-                values.freeStub(node.records[index]);
             }
             node.removeSlot(index);
             return;
@@ -344,14 +323,14 @@ final class KeyTree {
         return scan(root, range.start, range.end, descending, visitor);
     }
 
-    private boolean scan(
+    private static boolean scan(
             Node node, byte @Nullable [] start, byte @Nullable [] end, boolean descending, Predicate<byte[]> visitor) {
         int first = start == null ? 0 : node.findIndex(start);
         int last = end == null ? node.size - 1 : node.findIndex(end) - (node.isLeaf() ? 1 : 0);
         for (int step = 0; step <= last - first; step++) {
             int index = descending ? last - step : first + step;
             boolean proceed = node.isLeaf()
-                    ? visitor.test(loadRecord(node.records[index]))
+                    ? visitor.test(node.records[index])
                     : scan(
                             node.children[index],
                             index == first ? start : null,

@@ -32,8 +32,7 @@ final class Records {
     private Records() {}
 
     static boolean canOverwrite(byte[] record, ByteString value, long sessionId) {
-        return !OffHeapValues.ENABLED
-                && record.length <= MAX_MUTABLE_BYTES
+        return record.length <= MAX_MUTABLE_BYTES
                 && record.length == getKeyEnd(record) + value.size()
                 && getSessionId(record) == sessionId;
     }
@@ -130,7 +129,7 @@ final class Records {
     }
 
     static KeyValue toKeyValue(byte[] source, boolean withValue) {
-        byte[] record = !OffHeapValues.ENABLED && withValue && source.length <= MAX_MUTABLE_BYTES ? source.clone() : source;
+        byte[] record = withValue && source.length <= MAX_MUTABLE_BYTES ? source.clone() : source;
         return KeyValue.newBuilder()
                 .setKey(getKey(record))
                 .setValue(withValue ? getValue(record) : ByteString.EMPTY)
