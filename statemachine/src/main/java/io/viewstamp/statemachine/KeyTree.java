@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ final class KeyTree {
     private static final int NODE_CAPACITY = 64;
     private static final int MERGED_NODE_MAX_SIZE = NODE_CAPACITY * 3 / 4;
     private static final int MAX_PREFIX_BYTES = 256;
+    private static final int MAX_CACHE_SLOT_COUNT = 128 * 1024;
     private static final Node[] NO_CHILDREN = {};
     private static final byte[] NO_BYTES = {};
 
@@ -154,7 +156,10 @@ final class KeyTree {
     private long generation;
     private Node root = new Node(0, true);
 
-    /** Returns a copy that any thread may read while this tree changes. */
+    /** Current records by the hash of their key. A hit saves several cache misses per level of the tree. */
+    private byte[] @Nullable [] lookupCache = new byte[1][];
+
+    /** Returns a copy that one other thread may read while this tree changes. */
     KeyTree takeSnapshot() {
         KeyTree copy = new KeyTree();
         copy.root = root;
@@ -167,6 +172,23 @@ final class KeyTree {
     }
 
     byte @Nullable [] get(byte[] key) {
+        int slot = getCacheSlot(key);
+        byte[] cached = lookupCache[slot];
+        if (cached != null && Records.compareToKey(cached, key) == 0) {
+            return cached;
+        }
+        byte[] record = searchRecord(key);
+        if (record != null) {
+            lookupCache[slot] = record;
+        }
+        return record;
+    }
+
+    private int getCacheSlot(byte[] key) {
+        return HashCommon.mix(Arrays.hashCode(key)) & (lookupCache.length - 1);
+    }
+
+    private byte @Nullable [] searchRecord(byte[] key) {
         Node node = root;
         while (!node.isLeaf()) {
             node = node.children[node.findIndex(key)];
@@ -179,6 +201,10 @@ final class KeyTree {
     byte @Nullable [] put(byte[] key, byte[] record) {
         root = makeMutable(root);
         byte[] previous = put(root, key, record);
+        if (root.recordCount > lookupCache.length && lookupCache.length < MAX_CACHE_SLOT_COUNT) {
+            lookupCache = new byte[lookupCache.length * 2][];
+        }
+        lookupCache[getCacheSlot(key)] = null;
         if (root.size == NODE_CAPACITY) {
             Node parent = new Node(generation, false);
             parent.insertSlot(0, Records.encodeTombstone(root.records[0], 0));
@@ -231,6 +257,7 @@ final class KeyTree {
     void remove(byte[] key) {
         root = makeMutable(root);
         remove(root, key);
+        lookupCache[getCacheSlot(key)] = null;
         while (!root.isLeaf() && root.size == 1) {
             root = root.children[0];
         }

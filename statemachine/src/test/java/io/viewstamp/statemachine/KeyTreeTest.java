@@ -30,7 +30,9 @@ class KeyTreeTest {
             if (random.nextInt(10) < (phase == 0 ? 9 : 1)) {
                 byte[] keyBytes = toBytes(key).toByteArray();
                 byte[] record = Records.encode(keyBytes, ByteString.EMPTY, 1, step, 1, 0);
+                assertThat(tree.get(keyBytes)).isSameAs(expected.get(key));
                 assertThat(tree.put(keyBytes, record)).isSameAs(expected.put(key, record));
+                assertThat(tree.get(keyBytes)).isSameAs(record);
             } else if (!expected.isEmpty()) {
                 // Deleting from one end empties whole subtrees; deleting at random merges them.
                 String removedKey = phase == 1 && step < 80_000
@@ -38,6 +40,7 @@ class KeyTreeTest {
                         : Objects.requireNonNullElse(expected.ceilingKey(key), expected.lastKey());
                 expected.remove(removedKey);
                 tree.remove(toBytes(removedKey).toByteArray());
+                assertThat(tree.get(toBytes(removedKey).toByteArray())).isNull();
             }
             if (step % 2000 == 0) {
                 snapshots.put(tree.takeSnapshot(), new TreeMap<>(expected));
