@@ -10,7 +10,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -42,13 +41,8 @@ final class NettyNetwork implements Network {
     private static final int CONNECT_TIMEOUT_MILLIS = 5000;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
-    /**
-     * With Netty's default of 16, a busy loop accepts so slowly that the clients of a failed node time out in the
-     * kernel's queue and connect again, without end. It stays below the limit of pending handshakes.
-     */
-    private static final int MAX_ACCEPTS_PER_ITERATION = 1024;
-
     private final InetSocketAddress listenAddress;
+    private final EventLoopGroup acceptorGroup;
     private final EventLoopGroup replicaGroup;
     private final Executor resolverExecutor;
     private final @Nullable NodeSecurity security;
@@ -58,10 +52,12 @@ final class NettyNetwork implements Network {
 
     NettyNetwork(
             InetSocketAddress listenAddress,
+            EventLoopGroup acceptorGroup,
             EventLoopGroup replicaGroup,
             Executor resolverExecutor,
             @Nullable NodeSecurity security) {
         this.listenAddress = listenAddress;
+        this.acceptorGroup = acceptorGroup;
         this.replicaGroup = replicaGroup;
         this.resolverExecutor = resolverExecutor;
         this.security = security;
@@ -72,12 +68,9 @@ final class NettyNetwork implements Network {
         ChannelFactory<ServerChannel> factory =
                 Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
         ChannelFuture bound = new ServerBootstrap()
-                .group(replicaGroup)
+                .group(acceptorGroup, replicaGroup)
                 .channelFactory(factory)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -39,6 +39,13 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
     private final Consumer<String> exitHandler;
     private final SecureRandom seedSource = new SecureRandom();
     private final List<ExecutorService> executors = new ArrayList<>();
+
+    /**
+     * Netty's epoll transport accepts one connection per iteration. On a busy loop, the clients of a failed node would
+     * time out in the kernel's queue and connect again, without end.
+     */
+    private final EventLoopGroup acceptorGroup;
+
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup replicaGroup;
     private final Executor blockingExecutor;
@@ -54,12 +61,13 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
         this.nodeName = nodeName;
         this.exitHandler = exitHandler;
         IoHandlerFactory ioHandler = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        acceptorGroup = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(nodeName + "-accept"), ioHandler);
         controlGroup = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(nodeName + "-control"), ioHandler);
         replicaGroup = new MultiThreadIoEventLoopGroup(
                 replicaLoopCount, new DefaultThreadFactory(nodeName + "-replica"), ioHandler);
         blockingExecutor = createExecutor("blocking", replicaLoopCount + 1);
         network = new NettyNetwork(
-                listenAddress, replicaGroup, createExecutor("resolver", RESOLVER_THREAD_COUNT), security);
+                listenAddress, acceptorGroup, replicaGroup, createExecutor("resolver", RESOLVER_THREAD_COUNT), security);
     }
 
     /** Returns an executor that {@link #close} ends. With one thread it runs its tasks in order. */
@@ -126,6 +134,7 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
     public void close() {
         executors.forEach(ExecutorService::shutdown);
         List<Future<?>> terminations = List.of(
+                acceptorGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS),
                 controlGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS),
                 replicaGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS));
         terminations.forEach(termination -> termination.awaitUninterruptibly(10, TimeUnit.SECONDS));
