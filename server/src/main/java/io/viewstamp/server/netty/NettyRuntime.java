@@ -67,7 +67,11 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
                 replicaLoopCount, new DefaultThreadFactory(nodeName + "-replica"), ioHandler);
         blockingExecutor = createExecutor("blocking", replicaLoopCount + 1);
         network = new NettyNetwork(
-                listenAddress, acceptorGroup, replicaGroup, createExecutor("resolver", RESOLVER_THREAD_COUNT), security);
+                listenAddress,
+                acceptorGroup,
+                replicaGroup,
+                createExecutor("resolver", RESOLVER_THREAD_COUNT),
+                security);
     }
 
     /** Returns an executor that {@link #close} ends. With one thread it runs its tasks in order. */
