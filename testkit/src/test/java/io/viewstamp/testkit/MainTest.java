@@ -51,7 +51,10 @@ class MainTest {
     void benchRefusesInvalidInputBeforeItStartsACluster() {
         assertThat(execute("bench", "absent")).isEqualTo(2);
         assertThat(execute("bench", "forlane", "--rate", "0")).isEqualTo(2);
-        assertThat(errors.toString()).contains("workload=absent", "ops_per_second=0");
+        assertThat(execute("bench", "forlane", "--part", "4/4")).isEqualTo(2);
+        assertThat(execute("bench", "forlane", "--rate-factors", "1,0")).isEqualTo(2);
+        assertThat(errors.toString())
+                .contains("workload=absent", "ops_per_second=0", "part_index=4", "--rate-factors=[1.0, 0.0]");
     }
 
     @Test

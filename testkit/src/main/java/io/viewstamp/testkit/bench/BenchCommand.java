@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,6 +63,31 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--warm-up", paramLabel = "D", description = "The time under load before measuring.")
     private @Nullable Duration warmUp;
+
+    @Option(
+            names = "--part",
+            paramLabel = "I/N",
+            description = "Drives only part I, from 0, of the workload's namespaces, so that N machines drive all.")
+    private @Nullable String part;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "TIME",
+            description = "When the measured time begins, such as 2030-01-01T12:00:00Z. The warm-up ends then.")
+    private @Nullable Instant startTime;
+
+    @Option(
+            names = "--rate-factors",
+            paramLabel = "LIST",
+            split = ",",
+            description = "Divides the measured time into equal steps at these multiples of the rate. Default: 1.")
+    private List<Double> rateFactors = List.of(1.0);
+
+    @Option(
+            names = "--latency-log",
+            paramLabel = "FILE",
+            description = "Writes an HdrHistogram log of the measured time, by namespace and 5 s interval.")
+    private @Nullable Path latencyLog;
 
     @Option(names = "--output-directory", paramLabel = "DIR", description = "Keeps the node logs and the history here.")
     private @Nullable Path outputDirectory;
@@ -143,6 +169,21 @@ public final class BenchCommand implements Callable<Integer> {
         if (opsPerSecond != null) {
             workload = workload.withField("ops_per_second", opsPerSecond).withField("capacity_search", false);
         }
+        if (part != null) {
+            if (!part.matches("[0-9]{1,6}/[0-9]{1,6}")) {
+                throw new IllegalArgumentException("--part=" + part + " must have the form I/N, such as 0/20");
+            }
+            workload = workload.withField("part_count", Integer.parseInt(part.substring(part.indexOf('/') + 1)))
+                    .withField("part_index", Integer.parseInt(part.substring(0, part.indexOf('/'))));
+        }
+        if (!rateFactors.stream().allMatch(factor -> factor > 0 && Double.isFinite(factor))) {
+            throw new IllegalArgumentException("--rate-factors=" + rateFactors + " must all be positive");
+        }
+        if (workload.capacitySearch()
+                && (startTime != null || latencyLog != null || !rateFactors.equals(List.of(1.0)))) {
+            throw new IllegalArgumentException(
+                    "--start-at, --rate-factors and --latency-log need --rate with workload=" + workloadName);
+        }
         if (duration != null) {
             workload = workload.withField("duration_seconds", duration.toMillis() / 1000.0);
         }
@@ -151,7 +192,8 @@ public final class BenchCommand implements Callable<Integer> {
 
     private LoadSettings createSettings(Workload workload, Driver.@Nullable Cluster cluster, CoreAssignment cores) {
         // The checker needs empty namespaces, so runs on an existing cluster must not share names.
-        String prefix = cluster == null ? "bench-" + Long.toString(Instant.now().toEpochMilli(), 36) + "-" : "bench-";
+        String prefix =
+                cluster == null ? "bench-" + Long.toString(new Random().nextLong(1L << 40), 36) + "-" : "bench-";
         LoadSettings settings = LoadSettings.create(
                         workload, cluster == null ? endpoints : cluster.getEndpoints(), seed)
                 .withTarget(system, prefix)
@@ -181,7 +223,7 @@ public final class BenchCommand implements Callable<Integer> {
             if (workload.capacitySearch()) {
                 benchmark.searchCapacity(cores.countServerCores());
             } else {
-                benchmark.measureFixedRate();
+                benchmark.measureFixedRate(startTime, rateFactors, latencyLog);
             }
             CheckResult verdict = run.finishAndCheck();
             int exitedNodeCount =

@@ -4,13 +4,18 @@ import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverAdmin.GroupPosition;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.WindowStatistics;
+import io.viewstamp.testkit.workload.NamespacePlan;
 import io.viewstamp.testkit.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +41,27 @@ final class Benchmark {
         this.report = report;
     }
 
-    void measureFixedRate() throws InterruptedException {
-        run.startLoadWithWarmUp(toDuration(workload.warmUpSeconds()));
-        Map<String, GroupPosition> before = run.getAdmin().getGroupPositions();
+    /** {@code startTime} is null to begin the warm-up at once. */
+    void measureFixedRate(@Nullable Instant startTime, List<Double> rateFactors, @Nullable Path latencyLog)
+            throws IOException, InterruptedException {
+        Map<String, GroupPosition> before;
+        if (startTime == null) {
+            run.startLoadWithWarmUp(toDuration(workload.warmUpSeconds()));
+            before = getGroupPositions();
+        } else {
+            // A status request to a loaded cluster could delay the start.
+            before = getGroupPositions();
+            warmUpUntil(startTime);
+        }
         LOG.info("measuring for {} s", workload.durationSeconds());
-        Measurement measurement = measureAndStop();
+        Instant now = Instant.now();
+        Instant windowStart = Objects.requireNonNullElse(startTime, now);
+        long startNanos = System.nanoTime() + Duration.between(now, windowStart).toNanos();
+        Measurement measurement = measureAndStop(startNanos, rateFactors);
+        if (latencyLog != null) {
+            long endNanos = startNanos + toDuration(workload.durationSeconds()).toNanos();
+            run.writeLatencyLog(latencyLog, startNanos, endNanos, windowStart);
+        }
         reportMeasurement(measurement);
         if (workload.shardCount() > 0) {
             report.addLatencies("handoff", measurement.window().getHandoffs())
@@ -49,12 +70,23 @@ final class Benchmark {
         reportGroupChanges(before);
     }
 
+    private void warmUpUntil(Instant startTime) throws InterruptedException {
+        Duration warmUp = toDuration(workload.warmUpSeconds());
+        Thread.sleep(Duration.between(Instant.now(), startTime.minus(warmUp)));
+        Duration remaining = Duration.between(Instant.now(), startTime);
+        if (remaining.isNegative()) {
+            throw new IllegalStateException(
+                    "the set-up ended " + remaining.negated() + " after --start-at=" + startTime);
+        }
+        run.startLoadWithWarmUp(remaining);
+    }
+
     /** Reports the figures of the highest rate that passed or, if none did, of the lowest rate tried. */
     void searchCapacity(int serverCoreCount) throws InterruptedException {
         LOG.info("warming up for {} s", workload.warmUpSeconds());
         run.startSaturatingLoad();
         Thread.sleep(toDuration(workload.warmUpSeconds()));
-        Map<String, GroupPosition> before = run.getAdmin().getGroupPositions();
+        Map<String, GroupPosition> before = getGroupPositions();
         Measurement saturated = measureAndStop();
         logMeasurement("saturated", saturated);
         double saturatedRate = saturated.window().getAchievedOpsPerSecond();
@@ -89,12 +121,26 @@ final class Benchmark {
     }
 
     private Measurement measureAndStop() throws InterruptedException {
+        return measureAndStop(System.nanoTime(), List.of(1.0));
+    }
+
+    /** Divides the measured time into one step for each of {@code rateFactors}. The load already runs at factor 1. */
+    private Measurement measureAndStop(long startNanos, List<Double> rateFactors) throws InterruptedException {
         Duration serverStart = getServerCpuTime();
         Duration generatorStart = run.getGeneratorCpuTime();
-        long startNanos = System.nanoTime();
-        Thread.sleep(toDuration(workload.durationSeconds()));
-        long endNanos = System.nanoTime();
-        double elapsedNanos = (double) (endNanos - startNanos);
+        long cpuStartNanos = System.nanoTime();
+        long durationNanos = toDuration(workload.durationSeconds()).toNanos();
+        double currentFactor = 1;
+        for (int step = 0; step < rateFactors.size(); step++) {
+            if (rateFactors.get(step) != currentFactor) {
+                currentFactor = rateFactors.get(step);
+                run.changeRate(currentFactor);
+            }
+            Thread.sleep(
+                    Duration.ofNanos(startNanos + durationNanos * (step + 1) / rateFactors.size() - System.nanoTime()));
+        }
+        long endNanos = startNanos + durationNanos;
+        double elapsedNanos = (double) (System.nanoTime() - cpuStartNanos);
         double serverCores = getServerCpuTime().minus(serverStart).toNanos() / elapsedNanos;
         double generatorCores = run.getGeneratorCpuTime().minus(generatorStart).toNanos() / elapsedNanos;
         run.stopLoad();
@@ -114,9 +160,22 @@ final class Benchmark {
                 .addDecimal("generator_cpu_cores", measurement.generatorCores());
     }
 
+    /** Leaves out the namespaces of other runs on the same cluster, so that the counts of all parts add up. */
+    private Map<String, GroupPosition> getGroupPositions() {
+        Map<String, GroupPosition> positions = new HashMap<>(run.getAdmin().getGroupPositions());
+        if (workload.partCount() > 1) {
+            positions
+                    .keySet()
+                    .retainAll(run.getNamespaces().stream()
+                            .map(NamespacePlan::name)
+                            .collect(Collectors.toSet()));
+        }
+        return positions;
+    }
+
     /** A view change may skip view numbers, so their increase is an upper bound that is exact at 0. */
     private void reportGroupChanges(Map<String, GroupPosition> before) {
-        Map<String, GroupPosition> after = run.getAdmin().getGroupPositions();
+        Map<String, GroupPosition> after = getGroupPositions();
         long viewChangeCount = 0;
         long reconfigurationCount = 0;
         for (Map.Entry<String, GroupPosition> entry : after.entrySet()) {

@@ -21,7 +21,7 @@ final class GeneratorLoop {
     private static final long INTERVAL_UPDATE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final LoopContext context;
-    private final Map<Integer, DriverClient> clientsByWorker = new HashMap<>();
+    private final Map<Integer, DriverClient> clientsByIndex = new HashMap<>();
     private final List<WorkerHandle> handles = new ArrayList<>();
     private final Scheduler scheduler;
 
@@ -40,7 +40,8 @@ final class GeneratorLoop {
                     .toList();
             AliasTable keySampler = Objects.requireNonNull(keySamplers.get(namespace.name()));
             for (NamespacePlan.User user : localUsers) {
-                DriverClient client = clientsByWorker.computeIfAbsent(user.worker(), _ -> context.openClient());
+                int clientIndex = context.workload.sharedClients() ? 0 : user.worker();
+                DriverClient client = clientsByIndex.computeIfAbsent(clientIndex, _ -> context.openClient());
                 handles.add(new WorkerHandle(context, namespace, user, client, keySampler));
                 rates.add(namespace.opsPerSecond() / loopCount / localUsers.size());
             }
@@ -86,7 +87,7 @@ final class GeneratorLoop {
             case DISCONNECT ->
                 Futures.forEachInWindow(
                         context.loop,
-                        clientsByWorker.values().iterator(),
+                        clientsByIndex.values().iterator(),
                         CONCURRENT_CONNECTS,
                         DriverClient::closeAsync);
             case READ_BACK -> new BulkClient(context).readBackNamespaces(share);

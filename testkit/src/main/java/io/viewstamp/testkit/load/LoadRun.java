@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +161,11 @@ public final class LoadRun implements AutoCloseable {
      */
     public WindowStatistics measureWindow(long startNanos, long endNanos, Predicate<String> namespaceFilter) {
         return WindowStatistics.measure(openHistory(), startNanos, endNanos, namespaceFilter);
+    }
+
+    /** Writes a {@link LatencyLog} of a window, which began at {@code startTime} on the wall clock. */
+    public void writeLatencyLog(Path file, long startNanos, long endNanos, Instant startTime) throws IOException {
+        LatencyLog.writeFile(file, openHistory(), startNanos, endNanos, startTime);
     }
 
     public CompactHistory openHistory() {

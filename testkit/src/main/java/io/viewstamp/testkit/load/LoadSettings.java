@@ -48,6 +48,7 @@ public record LoadSettings(
         int connectionCount = workload.sessionCount() > 0
                 ? workload.sessionCount() * 7 / 2 + workload.workerCount()
                 : workload.workerCount() * workload.nodeCount();
+        connectionCount = workload.sharedClients() ? 0 : connectionCount / workload.partCount();
         // With two processes, a shard's candidates are not all in one.
         int processes =
                 Math.max(workload.shardCount() > 0 ? 2 : 1, Math.ceilDiv(connectionCount, MAX_CONNECTIONS_PER_PROCESS));

@@ -4,9 +4,11 @@ import io.viewstamp.testkit.workload.NamespacePlan.Candidacy;
 import io.viewstamp.testkit.workload.NamespacePlan.User;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /** Assigns a workload's keys, rates, sessions, shards and watches to namespaces and workers. */
 public final class LoadPlan {
@@ -25,15 +27,36 @@ public final class LoadPlan {
         values = new ValueCodec(workload.valueBytes(), seed);
         addBaseNamespaces(new Random(seed), namespacePrefix);
         workload.extraNamespaces().forEach(this::addExtraNamespace);
+        retainOwnPart();
     }
 
     public ValueCodec getValues() {
         return values;
     }
 
-    /** Returns the namespaces from the busiest down, followed by the extra ones. */
+    /** Returns this part's namespaces from the busiest down, followed by the extra ones. */
     public List<NamespacePlan> getNamespaces() {
         return List.copyOf(namespaces);
+    }
+
+    /**
+     * Gives each namespace, from the busiest down, to the part with the lowest rate so far. A namespace is never split,
+     * so that one clock orders its whole history.
+     */
+    private void retainOwnPart() {
+        double[] partRates = new double[workload.partCount()];
+        List<NamespacePlan> all = List.copyOf(namespaces);
+        namespaces.clear();
+        for (NamespacePlan namespace : all) {
+            int part = IntStream.range(0, partRates.length)
+                    .boxed()
+                    .min(Comparator.comparingDouble(index -> partRates[index]))
+                    .orElseThrow();
+            partRates[part] += namespace.opsPerSecond();
+            if (part == workload.partIndex()) {
+                namespaces.add(namespace);
+            }
+        }
     }
 
     private void addBaseNamespaces(Random random, String prefix) {

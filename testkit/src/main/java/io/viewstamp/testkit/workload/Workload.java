@@ -12,6 +12,8 @@ import java.util.List;
  * @param casFraction the fraction of writes that are compare-and-set; {@code fencedFraction} likewise
  * @param globalKeyRanking ranks all keys in one Zipf distribution and assigns them to namespaces round-robin, which
  *     replaces {@code namespaceZipfExponent}
+ * @param sharedClients all workers of one event loop use one client, instead of one each
+ * @param partCount divides the namespaces into parts of about equal rate, of which a run drives only {@code partIndex}
  * @param capacitySearch searches for the highest rate instead of offering {@code opsPerSecond}
  */
 public record Workload(
@@ -25,6 +27,7 @@ public record Workload(
         long maxNamespaceBytes,
         int valueBytes,
         int workerCount,
+        boolean sharedClients,
         int sessionCount,
         int sessionTtlMillis,
         int shardCount,
@@ -41,6 +44,8 @@ public record Workload(
         int timeoutMillis,
         double warmUpSeconds,
         double durationSeconds,
+        int partIndex,
+        int partCount,
         List<ExtraNamespace> extraNamespaces) {
 
     /** A namespace with its own size and rates, in addition to the workload's. It has no sessions or watches. */
@@ -86,6 +91,8 @@ public record Workload(
         checkRange("timeout_millis", timeoutMillis, 1, 600_000);
         checkRange("warm_up_seconds", warmUpSeconds, 0, 86_400);
         checkRange("duration_seconds", durationSeconds, 0.1, 86_400);
+        checkRange("part_count", partCount, 1, namespaceCount);
+        checkRange("part_index", partIndex, 0, partCount - 1);
         extraNamespaces = List.copyOf(extraNamespaces);
     }
 

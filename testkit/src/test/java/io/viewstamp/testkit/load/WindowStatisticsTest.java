@@ -11,7 +11,10 @@ import io.viewstamp.testkit.history.Outcome;
 import io.viewstamp.testkit.history.Result;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
+import org.HdrHistogram.EncodableHistogram;
+import org.HdrHistogram.HistogramLogReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +54,33 @@ class WindowStatisticsTest {
         WindowStatistics window = measureWindow();
         assertThat(window.getHandoffs().getPercentileMillis(100)).isCloseTo(12, within(0.02));
         assertThat(window.getLostGrantCount()).isEqualTo(1);
+    }
+
+    @Test
+    void latencyLogHasOneHistogramPerNamespaceKindAndInterval() throws IOException {
+        try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, "w")) {
+            writer.append(createOperation("ns", Call.get("a"), 999, 999, 1999, Outcome.OK, ""));
+            writer.append(createOperation("ns", Call.get("a"), 5999, 6000, 6001, Outcome.OK, ""));
+            writer.append(createOperation("ns", Call.put("a", "1"), 6000, 6000, 6001, Outcome.UNKNOWN, "TIMEOUT"));
+        }
+        Path file = directory.resolve("latency.hlog");
+        LatencyLog.writeFile(
+                file,
+                CompactHistory.openDirectory(directory),
+                1000 * MILLISECOND_NANOS,
+                11_000 * MILLISECOND_NANOS,
+                Instant.ofEpochSecond(1_900_000_000));
+        try (HistogramLogReader reader = new HistogramLogReader(file.toFile())) {
+            EncodableHistogram reads = reader.nextIntervalHistogram();
+            assertThat(reads.getTag()).isEqualTo("ns/read");
+            assertThat(reads.getStartTimeStamp()).isEqualTo(1_900_000_000_000L);
+            assertThat(reads.getMaxValueAsDouble()).isCloseTo(2000, within(20.0));
+            EncodableHistogram writes = reader.nextIntervalHistogram();
+            assertThat(writes.getTag()).isEqualTo("ns/write");
+            assertThat(writes.getStartTimeStamp()).isEqualTo(1_900_000_005_000L);
+            assertThat(writes.getMaxValueAsDouble()).isGreaterThanOrEqualTo((double) LatencyLog.FAILURE_MICROS);
+            assertThat(reader.nextIntervalHistogram()).isNull();
+        }
     }
 
     private WindowStatistics measureWindow() throws IOException {

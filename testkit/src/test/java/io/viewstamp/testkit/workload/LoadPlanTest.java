@@ -9,6 +9,7 @@ import io.viewstamp.testkit.workload.NamespacePlan.User;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,21 @@ class LoadPlanTest {
                         .filter(NamespacePlan.Candidacy::initialLeader)
                         .count())
                 .isEqualTo(4000);
+    }
+
+    @Test
+    void partsCoverEveryNamespaceOnceAtEqualRates() {
+        Workload whole = Workloads.loadWorkload("forlane-small");
+        List<NamespacePlan> union = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            List<NamespacePlan> part = new LoadPlan(
+                            whole.withField("part_count", 4).withField("part_index", index), 1, "")
+                    .getNamespaces();
+            assertThat(part.stream().mapToDouble(NamespacePlan::opsPerSecond).sum())
+                    .isCloseTo(whole.opsPerSecond() / 4, within(whole.opsPerSecond() / 50));
+            union.addAll(part);
+        }
+        assertThat(union).containsExactlyInAnyOrderElementsOf(new LoadPlan(whole, 1, "").getNamespaces());
     }
 
     @Test
