@@ -3,10 +3,15 @@ package io.viewstamp.server;
 import static io.viewstamp.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.KnownView;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,6 +59,31 @@ class NodeFailureTest {
     private void verifyKeys() {
         for (int index = 0; index < KEY_COUNT; index++) {
             assertThat(cluster.get("key" + index)).isEqualTo(createValue(index));
+        }
+    }
+
+    @Test
+    void probeWithTheCurrentViewIsHeldForALimitedTime() throws IOException {
+        TestNode primary = cluster.findPrimary();
+        Request.Builder probe =
+                Request.newBuilder().setGroupId(cluster.groupId).setLocatePrimary(Empty.getDefaultInstance());
+        try (WireConnection connection =
+                WireConnection.openClient(cluster.findBackups().getFirst().port)) {
+            Route known = connection.call(probe).getRoute();
+            probe.setKnownView(KnownView.newBuilder().setEpoch(known.getEpoch()).setView(known.getView()));
+            long heldId = connection.sendRequest(probe);
+            long laterId = connection.sendRequest(probe.clone().clearKnownView());
+            assertThat(connection.readResponse().getId()).isEqualTo(laterId);
+            assertThat(connection.readResponse().getId()).isEqualTo(heldId);
+
+            primary.stop();
+            waitUntil("a probe names the next primary", () -> {
+                try {
+                    return connection.call(probe).getRoute().getView() > known.getView();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         }
     }
 

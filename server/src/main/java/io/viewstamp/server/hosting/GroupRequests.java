@@ -25,6 +25,7 @@ final class GroupRequests {
     private final ReplicaLoop replicaLoop;
     private final long maxParkNanos;
     private final int quantumWeight;
+    private final HeldProbes heldProbes;
     private final AdmissionControl.GroupAccount account = new AdmissionControl.GroupAccount();
     private final Set<GroupCaller> callers = new LinkedHashSet<>();
     private final RequestQueue writes = new RequestQueue();
@@ -84,6 +85,7 @@ final class GroupRequests {
 
     GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
         this.group = group;
+        this.heldProbes = new HeldProbes(group);
         this.replicaLoop = replicaLoop;
         this.maxParkNanos =
                 TimeUnit.MILLISECONDS.toNanos(replicaLoop.getContext().options().maxParkMillis());
@@ -124,6 +126,10 @@ final class GroupRequests {
         }
         if (request.hasLocatePrimary()) {
             group.callReplica(replica -> replica.probePrimary());
+            if (heldProbes.tryHold(
+                    request, weight, caller, replicaLoop.getLoop().getNanoTime())) {
+                return;
+            }
         }
         RequestQueue queue = request.hasWrite() ? writes : AdmissionControl.isRenewal(request) ? renewals : reads;
         queue.add(request, weight, caller);
@@ -180,7 +186,8 @@ final class GroupRequests {
     }
 
     boolean hasParkedRequests() {
-        return !(writes.parkedRequests.isEmpty()
+        return !(heldProbes.isEmpty()
+                && writes.parkedRequests.isEmpty()
                 && reads.parkedRequests.isEmpty()
                 && renewals.parkedRequests.isEmpty());
     }
@@ -188,6 +195,12 @@ final class GroupRequests {
     /** Dispatches the parked requests that can proceed or have waited too long. */
     void resume() {
         awaitingPrimary = awaitingPrimary && group.isBetweenPrimaries();
+        while (heldProbes.hasDueProbe(replicaLoop.getLoop().getNanoTime())) {
+            HeldProbes.Probe probe = heldProbes.removeOldest();
+            if (probe.caller().isOpen(probe.request().getId())) {
+                reads.add(probe.request(), probe.weight(), probe.caller());
+            }
+        }
         renewals.drain();
         reads.drain();
         writes.drain();
@@ -220,6 +233,7 @@ final class GroupRequests {
 
     /** Ends every open request without the service's help, and so without knowing which writes reached the log. */
     void abortAll(String reason) {
+        heldProbes.clear();
         List.of(writes, reads, renewals).forEach(queue -> queue.parkedRequests.clear());
         for (GroupCaller caller : List.copyOf(callers)) {
             removeCaller(caller);
