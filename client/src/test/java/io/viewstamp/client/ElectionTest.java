@@ -124,6 +124,7 @@ class ElectionTest extends ScriptedTest {
         Leadership leadership = winElection();
         cluster.renewsSessions = false;
         loop.advanceMillis(5000);
+        a.discardAbandonedRequests();
         a.take(RENEW_SESSIONS);
         failOverToB();
         b.take(RENEW_SESSIONS).respond(createRenewal(9000));
@@ -166,6 +167,7 @@ class ElectionTest extends ScriptedTest {
         CompletableFuture<Leadership> campaign = startFirstCampaign();
         cluster.renewsSessions = false;
         loop.advanceMillis(9500);
+        a.discardAbandonedRequests();
         a.takeCommand(CAMPAIGN).respond(createResult(10, SESSION_ID, 10));
         assertThat(campaign).isNotDone();
         a.takeAll(RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));

@@ -62,12 +62,12 @@ class RoutingTest extends ScriptedTest {
         readFrom(a);
         a.silent = true;
         startRead();
-        loop.advanceMillis(99);
+        loop.advanceMillis(249);
         assertThat(b.probeCount).isZero();
-        loop.advanceMillis(201);
+        loop.advanceMillis(51);
         assertThat(b.probeCount).isBetween(1, 7);
         cluster.route = createRoute(1, 1);
-        loop.advanceMillis(60);
+        loop.advanceMillis(63);
         answerRead(b);
     }
 
@@ -80,7 +80,7 @@ class RoutingTest extends ScriptedTest {
         loop.advanceMillis(350);
         assertThat(b.probeCount).isPositive();
         assertThat(c.probeCount).isZero();
-        loop.advanceMillis(250);
+        loop.advanceMillis(850);
         assertThat(c.probeCount).isPositive();
         exchange.respond(createRange(1, false));
         assertThat(getValue(slowRead)).isEmpty();
@@ -95,9 +95,9 @@ class RoutingTest extends ScriptedTest {
     @Test
     void silenceTimeoutStaysRaisedWhileAnswersAreSlow() {
         readFrom(a);
-        readWithDelay(80);
+        readWithDelay(240);
         for (int readCount = 0; readCount < 150; readCount++) {
-            readWithDelay(200);
+            readWithDelay(300);
         }
         assertThat(b.probeCount + c.probeCount).isZero();
 
@@ -105,7 +105,7 @@ class RoutingTest extends ScriptedTest {
             readWithDelay(1);
             loop.advanceMillis(1000);
         }
-        readWithDelay(200);
+        readWithDelay(300);
         assertThat(b.probeCount).isPositive();
     }
 
@@ -127,7 +127,7 @@ class RoutingTest extends ScriptedTest {
         a.silent = true;
         cluster.route = createRoute(1, 1);
         startRead();
-        loop.advanceMillis(100);
+        loop.advanceMillis(250);
         answerRead(b);
 
         cluster.route = otherRoute.toBuilder().setView(1).setPrimary("b").build();

@@ -166,6 +166,11 @@ final class ScriptedCluster implements Transport {
             loop.runDueTasks();
         }
 
+        /** Forgets the requests that cannot be answered, because the client has replaced their connection. */
+        void discardAbandonedRequests() {
+            inbox.removeIf(exchange -> !links.contains(exchange.link()));
+        }
+
         List<Exchange> takeAll(Request.BodyCase body) {
             loop.runDueTasks();
             List<Exchange> matches = inbox.stream()

@@ -98,8 +98,12 @@ class ShardSetTest extends ScriptedTest implements ShardListener {
     void shardLostAtTheDeadlineReturnsOnlyWithANewToken() {
         cluster.renewsSessions = false;
         loop.advanceMillis(8100);
+        assertThat(calls).containsExactly("acquired 2 10", "released 2");
+        // The unanswered renewals have made the client send in batches.
+        loop.advanceMillis(1000);
+        a.discardAbandonedRequests();
         a.takeCommand(RESIGN).respondWithRevision(11);
-        grants.respond(createGrant("s/2", 11, false));
+        a.take(Request.BodyCase.WATCH_GRANTS).respond(createGrant("s/2", 11, false));
         assertThat(calls).containsExactly("acquired 2 10", "released 2");
         a.takeAll(Request.BodyCase.RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));
         assertThat(calls).containsExactly("acquired 2 10", "released 2", "acquired 2 11");

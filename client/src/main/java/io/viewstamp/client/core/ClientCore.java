@@ -19,10 +19,8 @@ import java.util.random.RandomGenerator;
 
 /** What all namespaces of one client share: the connections, the pinned cluster id and the single timer. */
 public final class ClientCore {
-    private static final long SILENCE_TIMEOUT_NANOS = 100 * MILLISECOND_NANOS;
-
-    /** Still below the time that nodes need to detect a silent primary, so failover is no slower. */
-    private static final long RAISED_SILENCE_TIMEOUT_NANOS = 250 * MILLISECOND_NANOS;
+    /** Above the cost of one lost packet, and below the time that nodes need to detect a silent primary. */
+    private static final long SILENCE_TIMEOUT_NANOS = 250 * MILLISECOND_NANOS;
 
     private static final long MAX_SILENCE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
     private static final long RAISED_SILENCE_PERIOD_NANOS = 10 * SECOND_NANOS;
@@ -135,9 +133,7 @@ public final class ClientCore {
         if (silenceNanos <= timeoutNanos / 4) {
             return;
         }
-        long minTimeoutNanos = Math.max(RAISED_SILENCE_TIMEOUT_NANOS, timeoutNanos);
-        raisedSilenceTimeoutNanos =
-                Math.min(Math.max(minTimeoutNanos, silenceNanos * 3 / 2), MAX_SILENCE_TIMEOUT_NANOS);
+        raisedSilenceTimeoutNanos = Math.min(Math.max(timeoutNanos, silenceNanos * 3 / 2), MAX_SILENCE_TIMEOUT_NANOS);
         silenceRaisedUntilNanos = nowNanos + RAISED_SILENCE_PERIOD_NANOS;
     }
 

@@ -32,6 +32,7 @@ public final class NamespaceChannel {
     private final String name;
     private final PrimaryLocator locator;
     private final CallQueue renewals = new CallQueue();
+    private final RenewalTimeout renewalTimeout = new RenewalTimeout();
 
     /** Also holds the registration. */
     private final CallQueue reads = new CallQueue();
@@ -116,6 +117,9 @@ public final class NamespaceChannel {
             call.completion.onFailure(getOverloadFailure());
         } else {
             addToCore();
+            if (call.kind == Call.Kind.RENEWAL) {
+                renewalTimeout.recordStart(call.deadlineNanos - nowNanos);
+            }
             enqueueCall(call, nowNanos);
             sendCalls(nowNanos);
         }
@@ -141,6 +145,9 @@ public final class NamespaceChannel {
             return;
         } else {
             queue.recordSuccess(call, nowNanos);
+            if (call.kind == Call.Kind.RENEWAL) {
+                renewalTimeout.recordAnswer(call, nowNanos);
+            }
             if (call.kind == Call.Kind.STREAM) {
                 queue.remove(call);
                 call.deadlineNanos = NEVER;
@@ -163,6 +170,7 @@ public final class NamespaceChannel {
                 expireCalls(nowNanos);
             }
             core.wakeAt(nextDeadlineNanos);
+            checkRenewalTimeout(nowNanos);
             locator.onTimer(nowNanos);
             shedLateCalls(nowNanos);
             sendCalls(nowNanos);
@@ -262,6 +270,9 @@ public final class NamespaceChannel {
             enqueueRegistration(nowNanos);
         }
         for (Call call = peekSendable(nowNanos); call != null; call = peekSendable(nowNanos)) {
+            if (call.kind != Call.Kind.RENEWAL && locator.isWaitingForBatch(nowNanos)) {
+                return;
+            }
             NodeConnection primary = locator.acquirePrimary(nowNanos);
             if (primary == null) {
                 return;
@@ -270,6 +281,9 @@ public final class NamespaceChannel {
                     call.requestFactory == null ? writes.createAttempt(call) : call.requestFactory.get();
             long requestId = primary.sendRequest(request.setGroupId(getGroupId()), call, nowNanos);
             Objects.requireNonNull(call.queue).markSent(call, requestId, nowNanos);
+            if (call.kind == Call.Kind.RENEWAL) {
+                core.wakeAt(renewalTimeout.getDeadlineNanos(call));
+            }
         }
     }
 
@@ -392,6 +406,10 @@ public final class NamespaceChannel {
 
     /** Renewals and streams are few, and are worth a late attempt. */
     private void shedLateCalls(long nowNanos) {
+        if (locator.getBatchIntervalNanos() > 0) {
+            // The calls wait for a batch, not for capacity, and the round trip is that of a past stall.
+            return;
+        }
         shedLateCalls(reads, nowNanos);
         shedLateCalls(writes.getQueue(), nowNanos);
     }
@@ -410,6 +428,20 @@ public final class NamespaceChannel {
                     "namespace '" + name + "' is overloaded, and cannot answer within the timeout");
         }
         return overloadFailure;
+    }
+
+    private void checkRenewalTimeout(long nowNanos) {
+        Call renewal = renewals.getHead();
+        if (renewal == null || renewal.requestId == 0) {
+            return;
+        }
+        long deadlineNanos = renewalTimeout.getDeadlineNanos(renewal);
+        if (nowNanos < deadlineNanos) {
+            core.wakeAt(deadlineNanos);
+        } else {
+            renewalTimeout.recordTimeout();
+            Objects.requireNonNull(locator.getPrimary()).failAfterTimeout("no response to a session renewal");
+        }
     }
 
     private void expireCalls(long nowNanos) {

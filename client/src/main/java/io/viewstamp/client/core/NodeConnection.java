@@ -38,6 +38,7 @@ final class NodeConnection {
     private final ClientCore core;
     private final String address;
     private final RequestTable requests = new RequestTable();
+    private final SendPacer pacer = new SendPacer();
     private Transport.@Nullable Connection connection;
 
     /** Distinguishes the current connection's events from those of closed ones. */
@@ -46,6 +47,7 @@ final class NodeConnection {
     private boolean ready;
     private boolean connectRequested;
     private boolean suspected;
+    private boolean timedOut;
 
     /** False for a connection that served only look-ups; such a connection is closed when idle. */
     private boolean retained;
@@ -55,6 +57,7 @@ final class NodeConnection {
 
     private int failureCount;
     private long reconnectNanos;
+    private long lastConnectNanos;
 
     /** The last frame received, or the first request after an idle period. */
     private long lastActivityNanos;
@@ -71,6 +74,19 @@ final class NodeConnection {
 
     String getAddress() {
         return address;
+    }
+
+    SendPacer getPacer() {
+        return pacer;
+    }
+
+    /** True if the last connection ended because the node did not answer in time. */
+    boolean hasTimedOut() {
+        return timedOut;
+    }
+
+    long getLastConnectNanos() {
+        return lastConnectNanos;
     }
 
     boolean isReady() {
@@ -116,6 +132,7 @@ final class NodeConnection {
             core.wakeAt(nowNanos + PING_AFTER_NANOS);
         }
         awaitingFrame = true;
+        pacer.recordSend(nowNanos);
         long id = requests.add(receiver);
         sendMessage(request.setId(id).build());
         return id;
@@ -139,7 +156,7 @@ final class NodeConnection {
             }
         } else if (replyDeadlineNanos != NEVER) {
             if (isDue(replyDeadlineNanos, nowNanos)) {
-                failUnavailable(ready ? "no response to ping" : "no response to the handshake");
+                failAfterTimeout(ready ? "no response to ping" : "no response to the handshake");
             }
         } else if (!isIdle()) {
             if (isDue(lastActivityNanos + PING_AFTER_NANOS, nowNanos)) {
@@ -148,6 +165,10 @@ final class NodeConnection {
         } else if (!retained && isDue(lastActivityNanos + IDLE_TIMEOUT_NANOS, nowNanos)) {
             disconnect();
         }
+    }
+
+    void failAfterTimeout(String reason) {
+        fail(FailureCode.UNAVAILABLE, reason, true);
     }
 
     void disconnect() {
@@ -187,6 +208,7 @@ final class NodeConnection {
 
     private void connect(long nowNanos) {
         connectRequested = false;
+        lastConnectNanos = nowNanos;
         int openedGeneration = generation;
         String accessToken;
         try {
@@ -279,7 +301,15 @@ final class NodeConnection {
     }
 
     private void fail(FailureCode code, String reason) {
+        fail(code, reason, false);
+    }
+
+    private void fail(FailureCode code, String reason, boolean afterTimeout) {
         LOG.debug("connection to {} failed: {}", address, reason);
+        timedOut = afterTimeout;
+        if (afterTimeout) {
+            pacer.recordStall(core.getNowNanos());
+        }
         disconnect();
         suspected = true;
         lastFailure = Failures.create(code, "node " + address + ": " + reason);

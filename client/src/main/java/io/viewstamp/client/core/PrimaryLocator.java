@@ -7,11 +7,13 @@ import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.KnownView;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +34,13 @@ final class PrimaryLocator {
     /** A search that is this old has outlasted a normal failover, and doubts the route itself. */
     private static final long LONG_SEARCH_NANOS = SECOND_NANOS;
 
+    private static final long SILENT_RESOLVE_DELAY_NANOS = 4 * SECOND_NANOS;
     private static final long PROBE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
 
     private final ClientCore core;
     private final NamespaceChannel channel;
     private final List<Probe> probes = new ArrayList<>(0);
+    private final LookupBackoff lookupBackoff = new LookupBackoff();
     private @Nullable Route route;
     private @Nullable NodeConnection primary;
     private @Nullable ResolveCall resolveCall;
@@ -93,6 +97,23 @@ final class PrimaryLocator {
         return primary == null ? "no primary is known" : "no response from node " + primary.getAddress();
     }
 
+    /** Returns the minimum time between batches of calls to the primary; see {@link SendPacer}. */
+    long getBatchIntervalNanos() {
+        return primary == null ? 0 : primary.getPacer().getIntervalNanos();
+    }
+
+    /** Returns true if calls must wait for the primary's next batch, and then requests a wake-up for it. */
+    boolean isWaitingForBatch(long nowNanos) {
+        if (primary == null || !primary.isReady()) {
+            return false;
+        }
+        long sendNanos = primary.getPacer().getNextSendNanos(nowNanos);
+        if (sendNanos > nowNanos) {
+            core.wakeAt(sendNanos);
+        }
+        return sendNanos > nowNanos;
+    }
+
     /** Returns the connection on which to send now. If there is none, arranges for the channel to try again. */
     @Nullable
     NodeConnection acquirePrimary(long nowNanos) {
@@ -125,6 +146,9 @@ final class PrimaryLocator {
         rejectionCount = 0;
         if (searchStartNanos == NEVER || searchCausedBySilence) {
             core.recordSilence(silenceNanos, nowNanos);
+            if (primary != null) {
+                primary.getPacer().recordAnswer(silenceNanos, nowNanos);
+            }
         }
         if (searchStartNanos != NEVER) {
             endSearch();
@@ -157,7 +181,8 @@ final class PrimaryLocator {
         probes.removeIf(probe -> probe.connection == connection);
         if (connection == primary) {
             lastProblem = failure.getMessage();
-            if (searchCausedBySilence) {
+            // A timeout is more of the same silence, and no reason to search faster.
+            if (searchCausedBySilence && !connection.hasTimedOut()) {
                 endSearch();
             }
             channel.abandonAttempts();
@@ -172,6 +197,7 @@ final class PrimaryLocator {
         if (searchStartNanos == NEVER && nowNanos >= getNextTimerNanos(nowNanos)) {
             startSearch(nowNanos);
             searchCausedBySilence = true;
+            delayResolve(LONG_SEARCH_NANOS / 2, nowNanos);
         }
         if (searchStartNanos != NEVER && nowNanos >= nextRoundNanos) {
             runSearchRound(nowNanos);
@@ -242,6 +268,7 @@ final class PrimaryLocator {
             primary.suspectIfSilentSince(searchStartNanos);
         }
         installRoute(newRoute);
+        lookupBackoff.reset();
         endSearch();
         retryNanos = 0;
         rejectionCount = 0;
@@ -279,14 +306,18 @@ final class PrimaryLocator {
         if (searchStartNanos != NEVER) {
             return nextRoundNanos;
         }
-        return waitingSinceNanos == NEVER ? NEVER : waitingSinceNanos + core.getSilenceTimeoutNanos(nowNanos);
+        return waitingSinceNanos == NEVER ? NEVER : waitingSinceNanos + getSilenceTimeoutNanos(nowNanos);
+    }
+
+    private long getSilenceTimeoutNanos(long nowNanos) {
+        return Math.max(core.getSilenceTimeoutNanos(nowNanos), 2 * getBatchIntervalNanos());
     }
 
     private void startSearch(long nowNanos) {
         if (searchStartNanos == NEVER) {
             searchStartNanos = nowNanos;
             nextRoundNanos = nowNanos;
-            nextResolveNanos = nowNanos + LONG_SEARCH_NANOS / 2;
+            delayResolve(LONG_SEARCH_NANOS / 2, nowNanos);
             roundCount = 0;
             core.wakeAt(nowNanos);
         }
@@ -310,9 +341,9 @@ final class PrimaryLocator {
                 probes.remove(probe);
             }
         }
-        for (String address : listProbeTargets(nowNanos)) {
-            NodeConnection connection = core.getConnection(address);
-            if (connection != primary && probes.stream().noneMatch(probe -> probe.connection == connection)) {
+        for (NodeConnection connection : listProbeTargets(nowNanos)) {
+            if (probes.stream().noneMatch(probe -> probe.connection == connection)
+                    && mayUseForProbe(connection, nowNanos)) {
                 Probe probe = new Probe(connection, nowNanos);
                 probes.add(probe);
                 probe.sendIfConnected(nowNanos);
@@ -331,19 +362,42 @@ final class PrimaryLocator {
         nextRoundNanos = nowNanos + core.computeBackoffNanos(initialDelayNanos, roundCount++, maxDelayNanos);
     }
 
+    /** The member that was dialed longest ago comes first, so that each gets its turn under {@link LookupBackoff}. */
+    private List<NodeConnection> listProbeTargets(long nowNanos) {
+        return listProbeAddresses(nowNanos).stream()
+                .map(core::getConnection)
+                .filter(connection -> connection != primary)
+                .sorted(Comparator.comparingLong(NodeConnection::getLastConnectNanos))
+                .toList();
+    }
+
+    private boolean mayUseForProbe(NodeConnection connection, long nowNanos) {
+        return !connection.isInactive() || !isPrimarySilent() || lookupBackoff.tryAcquireConnection(nowNanos);
+    }
+
+    /** False if the primary has refused a connection or a call, which shows that the network works. */
+    private boolean isPrimarySilent() {
+        return searchCausedBySilence || (primary != null && primary.isSuspected() && primary.hasTimedOut());
+    }
+
     /**
      * A silent primary is usually just slow, and each probed member costs a connection. So at first only the member
      * after the primary is asked, which is the primary of the next view.
      */
-    private List<String> listProbeTargets(long nowNanos) {
+    private List<String> listProbeAddresses(long nowNanos) {
         List<String> addresses = listMemberAddresses();
         if (!searchCausedBySilence
                 || primary == null
-                || nowNanos - searchStartNanos >= 3 * core.getSilenceTimeoutNanos(nowNanos)) {
+                || nowNanos - searchStartNanos >= 3 * getSilenceTimeoutNanos(nowNanos)) {
             return addresses;
         }
         String successor = addresses.get((addresses.indexOf(primary.getAddress()) + 1) % addresses.size());
         return core.getConnection(successor).isSuspected() ? addresses : List.of(successor);
+    }
+
+    /** A look-up usually costs a connection, so it waits longer if the cause may be congestion. */
+    private void delayResolve(long delayNanos, long nowNanos) {
+        nextResolveNanos = nowNanos + (isPrimarySilent() ? SILENT_RESOLVE_DELAY_NANOS : delayNanos);
     }
 
     /** Asks any node for the route: at first use, and when all known members may have moved. */
@@ -351,7 +405,7 @@ final class PrimaryLocator {
         if (resolveCall != null) {
             return;
         }
-        nextResolveNanos = nowNanos + LONG_SEARCH_NANOS;
+        delayResolve(LONG_SEARCH_NANOS, nowNanos);
         Completion completion = Completion.of(
                 response -> {
                     resolveCall = null;
@@ -365,11 +419,13 @@ final class PrimaryLocator {
                     }
                     channel.sendCalls();
                 });
-        resolveCall = new ResolveCall(core, channel.getName(), retiredGroupId, route == null, completion);
+        boolean connectedFirst =
+                route == null || (isPrimarySilent() && nowNanos - searchStartNanos < 3 * SILENT_RESOLVE_DELAY_NANOS);
+        resolveCall = new ResolveCall(core, channel.getName(), retiredGroupId, connectedFirst, completion);
         resolveCall.start();
     }
 
-    /** One locate_primary request. A member may hold it until its view change ends. */
+    /** One locate_primary request. A member may hold it until a view change has ended. */
     private final class Probe implements RequestTable.Receiver {
         private final NodeConnection connection;
         private final long createdNanos;
@@ -384,6 +440,10 @@ final class PrimaryLocator {
             if (requestId == 0 && connection.ensureConnected(nowNanos)) {
                 Request.Builder request =
                         Request.newBuilder().setGroupId(getGroupId()).setLocatePrimary(Empty.getDefaultInstance());
+                if (route != null && primary != null) {
+                    request.setKnownView(
+                            KnownView.newBuilder().setEpoch(route.getEpoch()).setView(route.getView()));
+                }
                 requestId = connection.sendRequest(request, this, nowNanos);
             }
         }

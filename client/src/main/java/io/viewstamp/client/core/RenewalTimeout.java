@@ -1,0 +1,38 @@
+package io.viewstamp.client.core;
+
+import static io.viewstamp.client.core.Durations.SECOND_NANOS;
+
+/**
+ * Decides when an unanswered renewal makes the client replace its connection. After several lost packets, TCP waits
+ * longer for the next retransmission than a session lasts, while a new connection works at once. No ping detects this
+ * if watch events still arrive in the other direction.
+ */
+final class RenewalTimeout {
+    private static final long MIN_TIMEOUT_NANOS = SECOND_NANOS;
+    private static final long MAX_TIMEOUT_NANOS = 10 * SECOND_NANOS;
+    private static final int MAX_DOUBLING_COUNT = 2;
+
+    private long initialTimeoutNanos;
+
+    /** Timeouts since the last prompt answer. A new connection does not help against a node that is just slow. */
+    private int doublingCount;
+
+    /** {@code callTimeoutNanos} is the time that a new renewal has for all its attempts. */
+    void recordStart(long callTimeoutNanos) {
+        initialTimeoutNanos = Math.min(Math.max(MIN_TIMEOUT_NANOS, callTimeoutNanos / 4), MAX_TIMEOUT_NANOS);
+    }
+
+    long getDeadlineNanos(Call renewal) {
+        return renewal.sentNanos + (initialTimeoutNanos << doublingCount);
+    }
+
+    void recordTimeout() {
+        doublingCount = Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
+    }
+
+    void recordAnswer(Call renewal, long nowNanos) {
+        if (nowNanos - renewal.sentNanos < initialTimeoutNanos / 2) {
+            doublingCount = 0;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.viewstamp.client.core;
+
+import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.Durations.SECOND_NANOS;
+
+/**
+ * Congestion control for a connection that carries few calls: after repeated stalls, calls leave in batches with a
+ * minimum interval, which stalls multiply and prompt answers reduce.
+ *
+ * <p>No window can slow down a connection that has less than one packet in flight. Thousands of those keep a saturated
+ * link dropping packets, and TCP's retransmission timeouts then outlast sessions. See journal/scale.md.
+ */
+final class SendPacer {
+    /** Just below Linux's minimum retransmission timeout, which is what a lost packet costs on such a connection. */
+    private static final long MIN_STALL_NANOS = 190 * MILLISECOND_NANOS;
+
+    /** A stall adds this penalty, and only the excess is an interval, so a single stall delays no call. */
+    private static final long STALL_PENALTY_NANOS = 300 * MILLISECOND_NANOS;
+
+    private static final long MAX_INTERVAL_NANOS = 2 * SECOND_NANOS;
+    private static final int DECAY_DIVISOR = 32;
+
+    /** An answer this prompt has met no queue, so the penalty of a past outage decays faster. */
+    private static final long UNQUEUED_ANSWER_NANOS = 10 * MILLISECOND_NANOS;
+
+    private static final int UNQUEUED_DECAY_DIVISOR = 6;
+
+    /**
+     * A call that starts this soon after a batch or an answer is sent at once. So callers that wait for each answer,
+     * and busy connections, are never delayed; they limit themselves, or a window limits them.
+     */
+    private static final long BATCH_NANOS = 2 * MILLISECOND_NANOS;
+
+    private long penaltyNanos;
+    private long batchStartNanos;
+    private long lastAnswerNanos;
+    private long lastStallEndNanos;
+    private long nextDecayNanos;
+
+    /** The shortest recent wait for an answer. The round trip to a distant node is not a stall. */
+    private long baseSilenceNanos = SECOND_NANOS;
+
+    /** Returns the minimum time between batches; 0 on a healthy connection. */
+    long getIntervalNanos() {
+        return Math.max(0, penaltyNanos - STALL_PENALTY_NANOS);
+    }
+
+    /** Returns the earliest time at which a call may be sent, which may be in the past. */
+    long getNextSendNanos(long nowNanos) {
+        return nowNanos < Math.max(batchStartNanos, lastAnswerNanos) + BATCH_NANOS
+                ? nowNanos
+                : batchStartNanos + getIntervalNanos();
+    }
+
+    void recordSend(long nowNanos) {
+        if (nowNanos >= batchStartNanos + BATCH_NANOS) {
+            batchStartNanos = nowNanos;
+        }
+    }
+
+    /** Notes an answer after {@code silenceNanos}. Overlapping stalls count once, as do the answers to one batch. */
+    void recordAnswer(long silenceNanos, long nowNanos) {
+        lastAnswerNanos = nowNanos;
+        boolean stalled = silenceNanos >= baseSilenceNanos + MIN_STALL_NANOS;
+        baseSilenceNanos = Math.min(silenceNanos, baseSilenceNanos + baseSilenceNanos / 16 + MILLISECOND_NANOS);
+        if (stalled && nowNanos - silenceNanos >= lastStallEndNanos) {
+            recordStall(nowNanos);
+        } else if (!stalled && nowNanos >= nextDecayNanos) {
+            int divisor = silenceNanos <= UNQUEUED_ANSWER_NANOS ? UNQUEUED_DECAY_DIVISOR : DECAY_DIVISOR;
+            setPenalty(penaltyNanos - penaltyNanos / divisor, nowNanos);
+        }
+    }
+
+    void recordStall(long nowNanos) {
+        lastStallEndNanos = nowNanos;
+        setPenalty(2 * penaltyNanos + STALL_PENALTY_NANOS, nowNanos);
+    }
+
+    private void setPenalty(long newPenaltyNanos, long nowNanos) {
+        penaltyNanos = Math.min(newPenaltyNanos, STALL_PENALTY_NANOS + MAX_INTERVAL_NANOS);
+        nextDecayNanos = nowNanos + getIntervalNanos() / 2;
+    }
+}

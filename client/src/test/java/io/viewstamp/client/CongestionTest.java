@@ -1,0 +1,142 @@
+package io.viewstamp.client;
+
+import static io.viewstamp.client.ScriptedCluster.createRoute;
+import static io.viewstamp.client.ScriptedCluster.getValue;
+import static io.viewstamp.protocol.Request.BodyCase.LOCATE_PRIMARY;
+import static io.viewstamp.protocol.Request.BodyCase.RANGE;
+import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.ScriptedCluster.Exchange;
+import io.viewstamp.protocol.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What the client sends when the network loses packets. */
+class CongestionTest extends ScriptedTest {
+    private void readWithDelay(int delayMillis) {
+        CompletableFuture<?> read = namespace.getAsync("key");
+        Exchange exchange = a.take(RANGE);
+        loop.advanceMillis(delayMillis);
+        exchange.respond(createRange(1, false));
+        getValue(read);
+    }
+
+    /** Starts a read every 50 ms, answers at once, and returns the number of batches in which they arrived. */
+    private int countBatches(int readCount) {
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        int batchCount = 0;
+        while (reads.size() < readCount || !reads.get(readCount - 1).isDone()) {
+            loop.advanceMillis(50);
+            batchCount += answerBatch();
+            if (reads.size() < readCount) {
+                reads.add(namespace.getAsync("key"));
+            }
+            batchCount += answerBatch();
+        }
+        reads.forEach(ScriptedCluster::getValue);
+        return batchCount;
+    }
+
+    /** Returns the number of batches that were waiting, 0 or 1. */
+    private int answerBatch() {
+        List<Exchange> batch = a.takeAll(RANGE);
+        batch.forEach(exchange -> exchange.respond(createRange(1, false)));
+        return batch.isEmpty() ? 0 : 1;
+    }
+
+    @Test
+    void singleStallDelaysNoCall() {
+        readWithDelay(0);
+        readWithDelay(1000);
+        assertThat(countBatches(20)).isEqualTo(20);
+    }
+
+    @Test
+    void repeatedStallsCauseBatchesUntilAnswersArePromptAgain() {
+        readWithDelay(0);
+        readWithDelay(250);
+        readWithDelay(250);
+        assertThat(countBatches(20)).isBetween(2, 5);
+        countBatches(400);
+        assertThat(countBatches(20)).isEqualTo(20);
+    }
+
+    @Test
+    void callerThatWaitsForEachAnswerIsNotDelayed() {
+        readWithDelay(0);
+        for (int readCount = 0; readCount < 5; readCount++) {
+            readWithDelay(250);
+        }
+    }
+
+    @Test
+    void longRoundTripIsNotAStall() {
+        for (int readCount = 0; readCount < 5; readCount++) {
+            readWithDelay(250);
+            loop.advanceMillis(50);
+        }
+    }
+
+    @Test
+    void callsThatWaitForABatchAreNotShedAfterALongStall() {
+        readWithDelay(0);
+        readWithDelay(250);
+        readWithDelay(6000);
+        readWithDelay(0);
+        assertThat(countBatches(40)).isPositive();
+    }
+
+    @Test
+    void probeNamesTheKnownViewSoThatTheMemberCanHoldIt() {
+        cluster.route = createRoute(1, 3);
+        b.holdsProbes = true;
+        CompletableFuture<?> read = namespace.getAsync("key");
+        a.take(RANGE);
+        loop.advanceMillis(250);
+        Exchange probe = b.take(LOCATE_PRIMARY);
+        assertThat(probe.request().getKnownView().getView()).isEqualTo(3);
+        probe.respond(Response.newBuilder().setRoute(createRoute(1, 4)));
+        b.take(RANGE).respond(createRange(1, false));
+        getValue(read);
+    }
+
+    @Test
+    void lookupConnectionsBackOffWhileEveryNodeIsSilent() {
+        readWithDelay(0);
+        int initialCount = b.connectCount + c.connectCount;
+        List.of(a, b, c).forEach(node -> node.silent = true);
+        CompletableFuture<?> read = namespace.withTimeout(Duration.ofMinutes(1)).getAsync("key");
+        loop.advanceMillis(4000);
+        assertThat(b.connectCount + c.connectCount - initialCount).isBetween(1, 4);
+
+        cluster.route = createRoute(1, 2);
+        c.silent = false;
+        loop.advanceMillis(6000);
+        List<Exchange> attempts = c.takeAll(RANGE);
+        assertThat(attempts).hasSize(1);
+        attempts.get(0).respond(createRange(1, false));
+        getValue(read);
+    }
+
+    @Test
+    void unansweredRenewalMovesToANewConnectionButASlowNodeKeepsItsConnection() {
+        cluster.renewsSessions = false;
+        cluster.openSession(namespace, 12_000);
+        loop.advanceMillis(4000);
+        Exchange stalled = a.take(RENEW_SESSIONS);
+        loop.advanceMillis(1400);
+        assertThat(a.takeAll(RENEW_SESSIONS)).isEmpty();
+        loop.advanceMillis(200);
+        Exchange repeated = a.take(RENEW_SESSIONS);
+        assertThat(repeated.link()).isNotSameAs(stalled.link());
+
+        loop.advanceMillis(1900);
+        repeated.respond(createRenewal(12_000));
+        loop.advanceMillis(2500);
+        assertThat(a.take(RENEW_SESSIONS).link()).isSameAs(repeated.link());
+    }
+}
