@@ -12,6 +12,7 @@ snapshot that another thread serializes during writes, and a heap below twice th
 **Choice.** `KeyTree` holds only current records, each one byte array. A node is copied on its first change after a
 snapshot. `History` is a ring of (record, previous record) that serves watches, past reads and transaction rollback;
 compaction drops its front. The cost: a past read scans all changes after its revision, which the history bound limits.
+[capacity.md](capacity.md) describes later changes: a packed history, puts in place and a lookup cache.
 
 **Measurements.** 100,000 keys of 20 B with values of 256 B, on a shared 32-core VM at a load average of about 25.
 The first tree read a record in each comparison. The second keeps, per node, a common prefix and the next 8 bytes of

@@ -19,7 +19,7 @@ over as after a kill. The node then opens its storage again, with a backoff of u
 
 For one replica, replaying the shared WAL is impossible while other groups write to it. `GroupLog` therefore keeps
 references to the metadata and entries that it has handed to the WAL. They are immutable and shared with the replica's
-log, so this costs one pointer per entry. Once those writes are durable, the replica restarts from them and from its
+log: one pointer per recent entry, and a reader of the [packed](capacity.md) older ones. Once those writes are durable, the replica restarts from them and from its
 checkpoint file, exactly as after a process restart. The backoff grows to one minute.
 
 A checkpoint that passes its checksum but does not decode makes its replica corrupt. The file is kept in the `damaged`
