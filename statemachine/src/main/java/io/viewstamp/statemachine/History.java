@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class History {
     private static final int CHANGE_OVERHEAD_BYTES = 64;
-    private static final long RESULT_IS_CURRENT = -1;
-    private static final long RESULT_IS_TOMBSTONE = -2;
+    private static final long RESULT_IS_TOMBSTONE = -1;
+
+    /** All lower values mean the same, and carry a hash of the key; see {@link #tagCurrentResult}. */
+    private static final long RESULT_IS_CURRENT = -2;
 
     /** One change of one key; valid until the next change. */
     static final class Change {
@@ -70,7 +72,7 @@ final class History {
         byte[] result;
         if (successor == RESULT_IS_TOMBSTONE) {
             result = Records.encodeTombstone(replaced, revisions.get(sequence));
-        } else if (successor == RESULT_IS_CURRENT) {
+        } else if (successor <= RESULT_IS_CURRENT) {
             result = requireNonNull(tree.get(Records.copyKey(replaced)));
         } else {
             result = replacedRecords.get(successor);
@@ -87,11 +89,23 @@ final class History {
     /** @param replaced is copied; a tombstone with revision 0 if the key was absent */
     void append(long revision, byte[] replaced, boolean isDeletion) {
         if (!Records.isTombstone(replaced)) {
-            setSuccessor(replaced, revisions.getEndIndex());
+            replaceSuccessor(replaced, RESULT_IS_CURRENT, revisions.getEndIndex());
         }
+        boolean isFirstOfRevision = getChangeCount() == 0 || getRevision(getChangeCount() - 1) != revision;
         revisions.addLast(revision);
         replacedRecords.addLast(replaced);
-        successors.addLast(isDeletion ? RESULT_IS_TOMBSTONE : RESULT_IS_CURRENT);
+        if (isDeletion) {
+            successors.addLast(RESULT_IS_TOMBSTONE);
+        } else {
+            successors.addLast(isFirstOfRevision ? RESULT_IS_CURRENT : tagCurrentResult(replaced));
+        }
+    }
+
+    /** Lets a search within a revision skip other keys without copying them. Its first change needs no tag. */
+    private static long tagCurrentResult(byte[] record) {
+        return RESULT_IS_CURRENT
+                - 1
+                - Integer.toUnsignedLong(Records.getKey(record).hashCode());
     }
 
     /** Removes the last change, which the tree must still contain. */
@@ -102,20 +116,26 @@ final class History {
         replacedRecords.removeLast();
         successors.removeFrom(sequence);
         if (change.previous != null) {
-            setSuccessor(change.previous, RESULT_IS_CURRENT);
+            replaceSuccessor(change.previous, sequence, tagCurrentResult(change.previous));
         }
         return change;
     }
 
     /** Updates the change that resulted in {@code record}, unless that change is compacted. */
-    private void setSuccessor(byte[] record, long successor) {
+    private void replaceSuccessor(byte[] record, long oldSuccessor, long newSuccessor) {
         long revision = Records.getModRevision(record);
+        long expected = oldSuccessor;
         for (int index = findRevision(revision + 1) - 1; index >= 0 && getRevision(index) == revision; index--) {
             // A compaction removes whole revisions, so the first change of a revision is the last candidate.
             boolean isLastCandidate = index == 0 || getRevision(index - 1) != revision;
-            if (successors.get(toSequence(index)) != RESULT_IS_TOMBSTONE
-                    && (isLastCandidate || Records.compareKeys(getKeyRecord(index), record) == 0)) {
-                successors.set(toSequence(index), successor);
+            if (!isLastCandidate && expected == RESULT_IS_CURRENT) {
+                expected = tagCurrentResult(record);
+            }
+            long successor = successors.get(toSequence(index));
+            if (isLastCandidate
+                    ? successor != RESULT_IS_TOMBSTONE
+                    : successor == expected && Records.compareKeys(getKeyRecord(index), record) == 0) {
+                successors.set(toSequence(index), newSuccessor);
                 return;
             }
         }
