@@ -136,6 +136,10 @@ final class ClientSession implements ChannelListener {
         }
         if (streamControl) {
             channel.abort("a stream cannot be controlled, because the event loop of its group is behind");
+        } else if (target.isTickOverdue()) {
+            // A client takes OVERLOADED as the answer of a serving primary, and would never look for its successor.
+            send(Failures.createFailure(
+                    request.getId(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled"));
         } else {
             send(Failures.createOverloaded(request.getId(), "the event loop of the group is behind"));
         }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The groups of one loop, and what they share: one timer, the admission limit and the checkpoint slots. */
 final class ReplicaLoop {
     private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_TICK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int TICKS_PER_KEEPALIVE = 50;
     private static final long UNKNOWN_GROUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MAX_UNKNOWN_GROUP_COUNT = 1024;
@@ -154,6 +155,11 @@ final class ReplicaLoop {
         long nowNanos = loop.getNanoTime();
         return stallMeter.measureStallNanos(
                 loop.getStartedTaskCount(), ticking ? nowNanos - nextTickNanos : 0, nowNanos);
+    }
+
+    /** Callable from any thread. */
+    boolean isTickOverdue() {
+        return ticking && loop.getNanoTime() - nextTickNanos > MAX_TICK_DELAY_NANOS;
     }
 
     boolean isStorageBacklogged() {
