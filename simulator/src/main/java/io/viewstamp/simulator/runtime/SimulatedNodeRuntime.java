@@ -48,6 +48,10 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
         List.of(walThread, backgroundThread, blockingThread).forEach(thread -> thread.stall(durationNanos));
     }
 
+    public void stallReplicaLoop(int index, long durationNanos) {
+        replicaLoops.get(index).stall(durationNanos);
+    }
+
     public void stallRandomThread(long durationNanos) {
         SimulatedLoop replicaLoop = Randomness.drawElement(process.getRandom(), replicaLoops);
         Randomness.drawElement(process.getRandom(), List.of(controlLoop, replicaLoop, backgroundThread))

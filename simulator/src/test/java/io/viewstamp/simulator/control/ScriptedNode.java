@@ -24,6 +24,7 @@ public final class ScriptedNode {
     private final Map<ProtocolEvent, Integer> eventCounts = new EnumMap<>(ProtocolEvent.class);
     private SimulatedProcess process;
     private SimulatedNodeRuntime runtime;
+    private int replicaLoopCount = 1;
 
     ScriptedNode(ScriptedCluster cluster, NodeIdentity identity, SplittableRandom random) {
         this.cluster = cluster;
@@ -38,7 +39,7 @@ public final class ScriptedNode {
 
     public void start() {
         SimulatedProcess started = new SimulatedProcess(cluster.scheduler, identity.name(), random.split());
-        runtime = new SimulatedNodeRuntime(started, cluster.network, 1);
+        runtime = new SimulatedNodeRuntime(started, cluster.network, replicaLoopCount);
         NodeObserver observer = new NodeObserver() {
             @Override
             public void onReplicaChanged(long groupId, ReplicaReport report) {
@@ -88,6 +89,15 @@ public final class ScriptedNode {
 
     public void stallDisk(long durationMillis) {
         runtime.stallDisk(durationMillis * Scheduler.MILLISECOND);
+    }
+
+    /** Takes effect at the next start. */
+    public void setReplicaLoopCount(int count) {
+        replicaLoopCount = count;
+    }
+
+    public void stallReplicaLoop(int index, long durationMillis) {
+        runtime.stallReplicaLoop(index, durationMillis * Scheduler.MILLISECOND);
     }
 
     public void resetConnections() {
