@@ -80,6 +80,7 @@ while it is only killed, paused or isolated, and then returns, which reaches `IN
 |---|---|---|
 | 1 of 8,000 seeds | A primary of five was cut off from two backups, and a third had a stalled disk but still answered. The primary saw a quorum, and two suspicions are no quorum, so the group never committed again, although three members were healthy and connected. | A backup does not count once it has owed a sync for 3 s while the failure detector reports it. `ViewChangeTest` |
 | 1 of 3,000 | A group of five shrank to three, two of which had failed 300 ms earlier and still looked caught up. | A quorum of the next configuration must first sync a no-op. `ReconfigurationTest` |
+| 1 of about 60,000 | The loop of a primary stalled, and its group moved on. Connections on the node's other loop answered OVERLOADED once the queue to that loop was full, which clients take as the answer of a serving primary, so they never left. | The answer is UNAVAILABLE once the loop's tick is 1 s overdue. `BacklogTest` |
 
 Three checks were wrong for the new faults, and were changed after they had failed:
 
@@ -93,3 +94,10 @@ Three checks were wrong for the new faults, and were changed after they had fail
 - A removed node does not count toward the majority of nodes that a later declaration needs. The simulated operator now
   runs `node resume` for a node that has returned, and repeats it during the next declaration, because the only node that
   knew of it may be the lost one.
+
+With the first two fixes and these checks, 34,000 seeds passed. In them two of five members were faulty 8,614 times, and
+`INCARNATION_SUPERSEDED` occurred 3,514 times.
+
+**Open.** A stalled loop that hosts no group has no tick, so the failure detector does not report it. A client whose
+connection is on that loop waits for its ping to time out, and may reconnect to the same loop. A first version of
+`BacklogTest` also stalled such a loop, and in 7 of 20 seeds at least one of six clients had no answer after 8 s.
