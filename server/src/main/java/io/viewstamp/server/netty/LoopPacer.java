@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * that wakes for every frame spends most of its core on wake-ups and system calls, and leaves none to the WAL and the
  * garbage collector. The interval follows the rate of incoming frames, and is 0 at the rate of a sequential client.
  *
- * <p>The interval also grows while the loop waits for a core longer than it runs. On such a machine the scheduler
+ * <p>The interval also grows while the loop often waits for a core. On such a machine the scheduler
  * gives every runnable loop the same share, so loops that run small batches starve those that need more than that.
  */
 final class LoopPacer {
@@ -22,12 +22,17 @@ final class LoopPacer {
 
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private static final long CONTENTION_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long CONTENTION_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-    private static final long MAX_CONTENTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long CONTENTION_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long CONTENTION_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+    private static final long MAX_CONTENTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    // Ratios of the time spent waiting for a core to the time spent running.
+    private static final double LOW_WAIT_RATIO = 0.4;
+    private static final double HIGH_WAIT_RATIO = 0.6;
+    private static final double SEVERE_WAIT_RATIO = 1.2;
 
     /** Below this rate an interval of a few milliseconds batches too little to be worth its latency. */
-    private static final long MIN_CONTENDED_FRAMES_PER_WINDOW = 300;
+    private static final long MIN_CONTENDED_FRAMES_PER_WINDOW = 150;
 
     private static final FastThreadLocal<LoopPacer> CURRENT = new FastThreadLocal<>() {
         @Override
@@ -96,11 +101,14 @@ final class LoopPacer {
         long runningNanos = statistics.runningNanos() - lastStatistics.runningNanos();
         long waitingNanos = statistics.waitingNanos() - lastStatistics.waitingNanos();
         lastStatistics = statistics;
-        if (waitingNanos > runningNanos) {
-            return Math.min(contentionIntervalNanos + CONTENTION_STEP_NANOS, MAX_CONTENTION_INTERVAL_NANOS);
+        long stepNanos = 0;
+        if (waitingNanos > SEVERE_WAIT_RATIO * runningNanos) {
+            stepNanos = CONTENTION_STEP_NANOS + contentionIntervalNanos / 2;
+        } else if (waitingNanos > HIGH_WAIT_RATIO * runningNanos) {
+            stepNanos = CONTENTION_STEP_NANOS;
+        } else if (waitingNanos <= LOW_WAIT_RATIO * runningNanos) {
+            stepNanos = -CONTENTION_STEP_NANOS - contentionIntervalNanos / 16;
         }
-        return waitingNanos > runningNanos / 2
-                ? contentionIntervalNanos
-                : Math.max(contentionIntervalNanos - CONTENTION_STEP_NANOS, 0);
+        return Math.clamp(contentionIntervalNanos + stepNanos, 0, MAX_CONTENTION_INTERVAL_NANOS);
     }
 }

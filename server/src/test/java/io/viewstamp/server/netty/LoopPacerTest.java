@@ -12,10 +12,10 @@ class LoopPacerTest {
     private long waitingNanosPerIteration;
     private long nowNanos;
 
-    /** Runs iterations for 2 s, and returns the last sleep. */
+    /** Runs iterations for 3 s, and returns the last sleep. */
     private long runIterations(long framesPerSecond, long iterationNanos) {
         long sleepNanos = 0;
-        for (long endNanos = nowNanos + 2_000_000_000L; nowNanos < endNanos; ) {
+        for (long endNanos = nowNanos + 3_000_000_000L; nowNanos < endNanos; ) {
             long nextNanos = nowNanos + sleepNanos + waitingNanosPerIteration + iterationNanos;
             statistics = new SchedulerStatistics(
                     statistics.runningNanos() + iterationNanos, statistics.waitingNanos() + waitingNanosPerIteration);
@@ -43,7 +43,7 @@ class LoopPacerTest {
     void sleepsOnlyWhileABusyLoopWaitsForACore() {
         waitingNanosPerIteration = 2 * ITERATION_NANOS;
         assertThat(runIterations(500, ITERATION_NANOS)).isZero();
-        assertThat(runIterations(5_000, ITERATION_NANOS)).isBetween(2_000_000L, 3_000_000L);
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isBetween(5_000_000L, 10_000_000L);
         waitingNanosPerIteration = ITERATION_NANOS / 10;
         assertThat(runIterations(5_000, ITERATION_NANOS)).isZero();
     }
