@@ -10,12 +10,23 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.NamespaceNames;
 
 /**
  * The launcher's training run for the JVM's class data archive: runs the common client commands against a private
- * node, so that the archive holds every class that they load.
+ * cluster, then a failover and a recovery, so that the archive holds every class that they load.
  */
 final class StartupTraining {
+    private static final List<String> NODES = List.of("n1", "n2", "n3");
     private static final List<String> COMMANDS = List.of(
             "init",
             "put key value",
@@ -28,26 +39,85 @@ final class StartupTraining {
             "status",
             "status --json",
             "namespace list",
+            "server --help",
             "--help");
+
+    /** These values fill the log until a checkpoint replaces it. */
+    private static final int LARGE_VALUE_COUNT = 32;
+
+    private static final int LARGE_VALUE_BYTES = 64 * 1024;
+    private static final Duration LOG_TRIM_DELAY = Duration.ofMillis(1200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private StartupTraining() {}
 
-    /** The argument is an empty directory, which the caller deletes. */
-    public static void main(String[] arguments) throws IOException {
-        Path directory = Path.of(arguments[0]);
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + socket.getLocalPort();
+    /** The argument is an empty directory, which the caller deletes. The caller also limits the time. */
+    public static void main(String[] arguments) {
+        try {
+            runTraining(Path.of(arguments[0]));
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LoggerFactory.getLogger(StartupTraining.class).error("The training run failed", e);
+            System.exit(1);
         }
-        Server server = Server.start(ServerOptions.createBuilder("n1", address, directory.resolve("data"))
-                .setSeeds(List.of(address))
-                .setRuntimeDirectory(directory.resolve("runtime"))
+        System.exit(0);
+    }
+
+    private static void runTraining(Path directory) throws IOException, InterruptedException {
+        List<String> addresses = allocateAddresses();
+        List<Server> servers = new ArrayList<>();
+        for (int index = 0; index < NODES.size(); index++) {
+            servers.add(startNode(directory.resolve("first"), addresses, index));
+        }
+        Terminal terminal = new Terminal(
+                System.in, System.out, System.err, Map.of("VIEWSTAMP_ENDPOINTS", String.join(",", addresses)));
+        for (String command : COMMANDS) {
+            if (Main.runCommand(terminal, command.split(" ", -1)) != ExitCode.SUCCESS) {
+                throw new IllegalStateException("the command '" + command + "' failed");
+            }
+        }
+        try (ViewstampClient client = ViewstampClient.builder().endpoints(addresses).build()) {
+            Namespace namespace = client.getNamespace(NamespaceNames.DEFAULT);
+            for (int index = 0; index < LARGE_VALUE_COUNT; index++) {
+                namespace.put("large", "x".repeat(LARGE_VALUE_BYTES));
+            }
+            Thread.sleep(LOG_TRIM_DELAY);
+            int primaryIndex = NODES.indexOf(getGroup(client).getPrimary());
+            servers.get(primaryIndex).abort();
+            namespace.put("key", "after the failover");
+            startNode(directory.resolve("second"), addresses, primaryIndex);
+            while (!getGroup(client).getMembersList().stream()
+                    .allMatch(member -> member.getStatus().equals("normal"))) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    private static NamespaceStatus getGroup(ViewstampClient client) throws InterruptedException {
+        ClusterStatus status = client.getAdmin().getStatus();
+        // A node with an empty disk lists no namespace at first.
+        while (status.getNamespacesCount() == 0) {
+            Thread.sleep(POLL_INTERVAL);
+            status = client.getAdmin().getStatus();
+        }
+        return status.getNamespaces(0);
+    }
+
+    private static List<String> allocateAddresses() throws IOException {
+        Set<String> addresses = new LinkedHashSet<>();
+        while (addresses.size() < NODES.size()) {
+            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                addresses.add("127.0.0.1:" + socket.getLocalPort());
+            }
+        }
+        return List.copyOf(addresses);
+    }
+
+    private static Server startNode(Path directory, List<String> addresses, int index) throws IOException {
+        String name = NODES.get(index);
+        return Server.start(ServerOptions.createBuilder(name, addresses.get(index), directory.resolve(name))
+                .setSeeds(addresses)
+                .setRuntimeDirectory(directory.resolve(name + "-runtime"))
                 .setEventLoopCount(1)
                 .build());
-        Terminal terminal = new Terminal(System.in, System.out, System.err, Map.of("VIEWSTAMP_ENDPOINTS", address));
-        boolean succeeded = COMMANDS.stream()
-                .allMatch(command -> Main.runCommand(terminal, command.split(" ", -1)) == ExitCode.SUCCESS);
-        server.abort();
-        System.exit(succeeded ? 0 : 1);
     }
 }
