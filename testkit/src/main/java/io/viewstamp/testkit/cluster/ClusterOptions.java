@@ -70,7 +70,7 @@ public final class ClusterOptions {
         return this;
     }
 
-    /** With true, a warm-up precedes the load, so nodes use the optimizing compiler even without spare cores. */
+    /** With true, the first processes get a warm-up, so they use the optimizing compiler even without spare cores. */
     public ClusterOptions setWarmedUp(boolean enabled) {
         warmedUp = enabled;
         return this;

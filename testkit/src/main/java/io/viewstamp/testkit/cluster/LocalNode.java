@@ -41,6 +41,7 @@ public final class LocalNode {
     /** Null from a deliberate stop until the next start. */
     private @Nullable Process process;
 
+    private boolean launched;
     private boolean paused;
     private volatile String directAddress;
     private volatile String advertisedAddress;
@@ -148,6 +149,7 @@ public final class LocalNode {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
         builder.environment().keySet().removeIf(variable -> variable.startsWith("VIEWSTAMP_"));
         process = ChildProcesses.start(builder);
+        launched = true;
     }
 
     public void waitUntilListening() {
@@ -282,7 +284,8 @@ public final class LocalNode {
             // Otherwise every node sizes its collector and compiler thread pools for the whole machine.
             int processorCount = options.eventLoopCount + 1;
             jvmOptions.add("-XX:ActiveProcessorCount=" + processorCount);
-            if (!options.warmedUp
+            boolean hasWarmUp = options.warmedUp && !launched && settings.index() < options.nodeCount;
+            if (!hasWarmUp
                     && options.nodeCount * processorCount > Runtime.getRuntime().availableProcessors()) {
                 // Every JVM compiles the same code. Without spare cores, C2 starves the event loops for a minute.
                 jvmOptions.add("-XX:TieredStopAtLevel=1");
