@@ -2,24 +2,24 @@ package io.viewstamp.cli;
 
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Terminal;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.NamespaceNames;
+import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
-import java.time.Duration;
 import org.slf4j.LoggerFactory;
-import io.viewstamp.client.Namespace;
-import io.viewstamp.client.ViewstampClient;
-import io.viewstamp.protocol.ClusterStatus;
-import io.viewstamp.protocol.NamespaceStatus;
-import io.viewstamp.protocol.NamespaceNames;
 
 /**
  * The launcher's training run for the JVM's class data archive: runs the common client commands against a private
@@ -75,7 +75,8 @@ final class StartupTraining {
                 throw new IllegalStateException("the command '" + command + "' failed");
             }
         }
-        try (ViewstampClient client = ViewstampClient.builder().endpoints(addresses).build()) {
+        try (ViewstampClient client =
+                ViewstampClient.builder().endpoints(addresses).build()) {
             Namespace namespace = client.getNamespace(NamespaceNames.DEFAULT);
             for (int index = 0; index < LARGE_VALUE_COUNT; index++) {
                 namespace.put("large", "x".repeat(LARGE_VALUE_BYTES));
