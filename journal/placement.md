@@ -27,3 +27,33 @@ node was rejected without building it: views differ exactly while moves are runn
   3-6 GiB and 6-13 replicas. A rule that heavy nodes give up large replicas first did not change that maximum.
 
 **Limit.** Balancing moves only backups, so a large replica stays on a heavy node while it is the primary.
+
+## Wide scatter or few peers
+
+Fewer peers per node mean larger batches and fewer heartbeats, but concentrate the effect of a failure. Cells are the extreme: a group
+stays within one of ten sets of six nodes. The alternatives are in bee5795, and 1ad0b53 removes them.
+
+`bench forlane`, one run each with three windows of 4 s ([comparison-method.md](comparison-method.md)):
+
+| Placement | Cores | TCP segments/s | Read p50 (ms) | Read p99 (ms) |
+|---|---|---|---|---|
+| No peer preference | 19.8-20.1 | 801,000-810,000 | 8.3-9.5 | 34-47 |
+| **`preferredPeerCount` 8** | 19.0-19.5 | 746,000-768,000 | 7.2-8.9 | 26-36 |
+| Cells | 18.8-19.3 | 656,000-677,000 | 6.4-7.7 | 28-30 |
+
+Three alternating runs with 18 nodes on 8 saturated cores agree: cells cut the segments by 4-7%, and the read p50 was 20-31 ms against
+28-42. `capacity` has three nodes, so its placement is fixed.
+
+`ScatterComparisonTest` of that commit, with 60 nodes, 300 groups, 3 zones and three seeds on a simulated clock:
+
+| Placement | Peers per node | Pairs of nodes, of 1,770, whose failure stops a group | Groups that such a pair stops: mean, maximum | Repair of one node (s) | Most replicas on a node after it |
+|---|---|---|---|---|---|
+| No peer preference | 29-30 | 538-556 | 1.3, 5 | 3.2-3.5 | 18 |
+| **`preferredPeerCount` 8** | 15-16 | 321-329 | 2.2, 8 | 3.4-6.1 | 18 |
+| `preferredPeerCount` 2 | 12 | 237-250 | 3.0, 14 | 4.0-5.1 | 18 |
+| Cells | 5 | 120 | 6.0, 11 | 6.6-8.3 | 29 |
+
+The expected number of stopped groups is the same in every row; fewer peers make an outage rarer and larger.
+
+**Choice.** The preference for 8 peers stays. It saves about 4% of the CPU time against wide scatter. Cells save only 1% more, within the
+noise, take twice as long to repair as wide scatter, and put all of a failed node's replicas on its five peers.
