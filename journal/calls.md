@@ -95,5 +95,9 @@ entry, which the primary and then the backups apply without a break.
 
 ## Left as it is
 
+- In one of the three final runs, a Leader call behind the scans of 10,000 etcd candidates failed with UNAVAILABLE.
+  They probably outlasted the API's timeout of 7 s: scans wait in order, and took 4-5 s in the other runs.
+- One `watch` heap row of those runs was negative, and the documented figure omits it. The row is a difference of two
+  live heaps, so memory that the node frees in between distorts it.
 - The first member of a set of 40,000 shards receives all grants in one entry, which took 200-230 ms in cold code.
 - Ten thousand native campaigns that arrive at once on one connection stall the loop for 60-190 ms.
