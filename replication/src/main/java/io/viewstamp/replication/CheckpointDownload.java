@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** Pulls one checkpoint file in checksummed chunks, and resumes at the first missing one after a loss. */
 final class CheckpointDownload {
     static final int CHUNK_BYTES = 256 * 1024;
-    private static final int WINDOW_BYTES = 8 * CHUNK_BYTES;
+    private static final int MIN_WINDOW_BYTES = 8 * CHUNK_BYTES;
+    private static final int MAX_WINDOW_BYTES = 64 * CHUNK_BYTES;
+
+    /** A window that takes less time doubles, and one that takes more halves, so a slow link queues little. */
+    private static final long WINDOW_DURATION_MILLIS = 500;
+
     private static final long RETRY_MILLIS = 1_000;
 
     final long opNumber;
@@ -25,6 +30,9 @@ final class CheckpointDownload {
     private long requestedBytes;
     private long receivedBytes;
     private long writtenBytes;
+    private int windowBytes = MIN_WINDOW_BYTES;
+    private long windowStartBytes;
+    private long windowStartMillis;
     private boolean failed;
     private @Nullable Runnable replaceStateMachine;
 
@@ -35,6 +43,7 @@ final class CheckpointDownload {
         this.sizeBytes = sizeBytes;
         receiver = context.host.getCheckpoints().openReceiver(opNumber);
         monitor = new BulkReplyMonitor(context, source, RETRY_MILLIS);
+        windowStartMillis = context.clock.getMillis();
         context.host.onEvent(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED);
         requestChunks();
     }
@@ -46,7 +55,7 @@ final class CheckpointDownload {
     }
 
     private void requestChunks() {
-        while (requestedBytes < Math.min(sizeBytes, writtenBytes + WINDOW_BYTES)) {
+        while (requestedBytes < Math.min(sizeBytes, writtenBytes + windowBytes)) {
             if (!earlyChunks.containsKey(requestedBytes)) {
                 monitor.sendRequest(new GetCheckpointChunk(opNumber, requestedBytes));
             }
@@ -77,6 +86,7 @@ final class CheckpointDownload {
             receivedBytes += bytes.length;
             receiver.write(bytes, () -> {
                 writtenBytes += bytes.length;
+                updateWindow();
                 requestChunks();
             });
         }
@@ -85,6 +95,15 @@ final class CheckpointDownload {
                 replaceStateMachine = action;
                 failed = action == null;
             });
+        }
+    }
+
+    private void updateWindow() {
+        if (writtenBytes - windowStartBytes >= windowBytes) {
+            boolean fast = context.clock.getMillisSince(windowStartMillis) < WINDOW_DURATION_MILLIS;
+            windowBytes = Math.clamp(fast ? 2L * windowBytes : windowBytes / 2, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+            windowStartBytes = writtenBytes;
+            windowStartMillis = context.clock.getMillis();
         }
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * stays in memory, so that one checkpoint transfer suffices.
  */
 final class StateSource {
-    private static final int MAX_REPLY_BYTES = 1024 * 1024;
+    private static final int MAX_REPLY_BYTES = 4 * 1024 * 1024;
     private static final long MAX_PINNED_BYTES = 256L * 1024 * 1024;
 
     /** The log after {@code opNumber}, and the checkpoint at {@code opNumber} if there is a reader. */

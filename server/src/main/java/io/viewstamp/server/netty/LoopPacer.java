@@ -34,6 +34,9 @@ final class LoopPacer {
     /** Below this rate an interval of a few milliseconds batches too little to be worth its latency. */
     private static final long MIN_CONTENDED_FRAMES_PER_WINDOW = 150;
 
+    /** After this much input, as in a state transfer, a sleep would only leave full socket buffers waiting. */
+    private static final long LARGE_BATCH_BYTES = 128 * 1024;
+
     private static final FastThreadLocal<LoopPacer> CURRENT = new FastThreadLocal<>() {
         @Override
         protected LoopPacer initialValue() {
@@ -50,6 +53,7 @@ final class LoopPacer {
     private SchedulerStatistics lastStatistics = SchedulerStatistics.ZERO;
     private long contentionIntervalNanos;
     private long iterationStartNanos;
+    private long iterationInputBytes;
 
     LoopPacer(long nowNanos, Supplier<SchedulerStatistics> statisticsReader) {
         this.statisticsReader = statisticsReader;
@@ -62,9 +66,10 @@ final class LoopPacer {
         return CURRENT.get();
     }
 
-    void addFrames(int count) {
-        frameCount += count;
-        contentionFrameCount += count;
+    void addInput(int newFrameCount, int byteCount) {
+        iterationInputBytes += byteCount;
+        frameCount += newFrameCount;
+        contentionFrameCount += newFrameCount;
     }
 
     /** Called after an iteration's output has been written, so the sleep delays only new input. */
@@ -89,7 +94,8 @@ final class LoopPacer {
             contentionWindowStartNanos = nowNanos;
             contentionFrameCount = 0;
         }
-        long intervalNanos = Math.max(rateIntervalNanos, contentionIntervalNanos);
+        long intervalNanos = Math.max(rateIntervalNanos, iterationInputBytes < LARGE_BATCH_BYTES ? contentionIntervalNanos : 0);
+        iterationInputBytes = 0;
         long remainingNanos = Math.min(intervalNanos, iterationStartNanos + intervalNanos - nowNanos);
         long sleepNanos = remainingNanos < MIN_SLEEP_NANOS ? 0 : remainingNanos;
         iterationStartNanos = nowNanos + sleepNanos;

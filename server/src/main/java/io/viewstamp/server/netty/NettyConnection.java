@@ -78,7 +78,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             offset = decoder.decodeNext(buffer, offset, end);
             frameCount++;
         }
-        LoopPacer.getCurrent().addFrames(frameCount);
+        LoopPacer.getCurrent().addInput(frameCount, end);
         if (inputDuringMove != null) {
             int keptBytes = inputDuringMove.length;
             inputDuringMove = Arrays.copyOf(inputDuringMove, keptBytes + end - offset);

@@ -10,6 +10,7 @@ class LoopPacerTest {
     private SchedulerStatistics statistics = SchedulerStatistics.ZERO;
     private final LoopPacer pacer = new LoopPacer(0, () -> statistics);
     private long waitingNanosPerIteration;
+    private int inputBytesPerIteration = 1000;
     private long nowNanos;
 
     /** Runs iterations for 3 s, and returns the last sleep. */
@@ -19,8 +20,8 @@ class LoopPacerTest {
             long nextNanos = nowNanos + sleepNanos + waitingNanosPerIteration + iterationNanos;
             statistics = new SchedulerStatistics(
                     statistics.runningNanos() + iterationNanos, statistics.waitingNanos() + waitingNanosPerIteration);
-            pacer.addFrames(
-                    (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000));
+            pacer.addInput(
+                    (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000), inputBytesPerIteration);
             nowNanos = nextNanos;
             sleepNanos = pacer.computeSleepNanos(nowNanos);
         }
@@ -45,6 +46,13 @@ class LoopPacerTest {
         assertThat(runIterations(500, ITERATION_NANOS)).isZero();
         assertThat(runIterations(5_000, ITERATION_NANOS)).isBetween(5_000_000L, 10_000_000L);
         waitingNanosPerIteration = ITERATION_NANOS / 10;
+        assertThat(runIterations(5_000, ITERATION_NANOS)).isZero();
+    }
+
+    @Test
+    void doesNotSleepDuringAStateTransfer() {
+        waitingNanosPerIteration = 2 * ITERATION_NANOS;
+        inputBytesPerIteration = 256 * 1024;
         assertThat(runIterations(5_000, ITERATION_NANOS)).isZero();
     }
 }
