@@ -5,6 +5,7 @@ import static io.viewstamp.replication.StoredReplica.Condition.CURRENT;
 import static io.viewstamp.replication.StoredReplica.Condition.UNVERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.replication.Message.CheckpointChunk;
 import io.viewstamp.replication.Message.DoGroupRecovery;
 import io.viewstamp.replication.Message.DoViewChange;
 import io.viewstamp.replication.Message.PrepareOk;
@@ -13,6 +14,7 @@ import io.viewstamp.replication.Message.StartView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest extends ScriptedGroupTest {
@@ -347,5 +349,26 @@ class RecoveryTest extends ScriptedGroupTest {
         single.run(100);
         single.reconfigure("A", "B", "C");
         single.assertConverges("w");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 32", "700, 8"})
+    void growsTheWindowOfACheckpointDownloadOnlyOnAFastLink(long roundTripMillis, int expectedMaxChunkCount) {
+        for (int index = 0; index < 60; index++) {
+            group.commit("x".repeat(CheckpointDownload.CHUNK_BYTES) + index);
+        }
+        a.writeCheckpoint();
+        group.run(2 * Timeouts.LOG_TRIM_DELAY_MILLIS);
+        group.holdRule = packet -> packet.is(CheckpointChunk.class);
+        c.wipe(group.initial);
+        int maxChunkCount = 0;
+        for (int round = 0; round < 20; round++) {
+            group.run(roundTripMillis);
+            maxChunkCount = Math.max(maxChunkCount, group.held.size());
+            group.deliverHeld();
+        }
+
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
+        assertThat(maxChunkCount).isEqualTo(expectedMaxChunkCount);
     }
 }

@@ -94,7 +94,8 @@ final class LoopPacer {
             contentionWindowStartNanos = nowNanos;
             contentionFrameCount = 0;
         }
-        long intervalNanos = Math.max(rateIntervalNanos, iterationInputBytes < LARGE_BATCH_BYTES ? contentionIntervalNanos : 0);
+        long intervalNanos =
+                Math.max(rateIntervalNanos, iterationInputBytes < LARGE_BATCH_BYTES ? contentionIntervalNanos : 0);
         iterationInputBytes = 0;
         long remainingNanos = Math.min(intervalNanos, iterationStartNanos + intervalNanos - nowNanos);
         long sleepNanos = remainingNanos < MIN_SLEEP_NANOS ? 0 : remainingNanos;

@@ -21,7 +21,8 @@ class LoopPacerTest {
             statistics = new SchedulerStatistics(
                     statistics.runningNanos() + iterationNanos, statistics.waitingNanos() + waitingNanosPerIteration);
             pacer.addInput(
-                    (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000), inputBytesPerIteration);
+                    (int) (nextNanos * framesPerSecond / 1_000_000_000 - nowNanos * framesPerSecond / 1_000_000_000),
+                    inputBytesPerIteration);
             nowNanos = nextNanos;
             sleepNanos = pacer.computeSleepNanos(nowNanos);
         }
