@@ -3,10 +3,11 @@
 **Problem.** `bench forlane` runs 60 node JVMs and 8 generator JVMs on 32 cores. It collapsed (`baseline.md`), and did so
 on an idle machine too.
 
-**Result.** It holds 145,000 ops/s without a failed operation. **The latency targets (p99 5 ms and 15 ms) are missed by about two
-orders of magnitude,** because the machine is saturated.
+**Result.** It holds 145,000 ops/s without a failed operation. The first round below got it there, at a read p99 of 650 ms. The
+[second round](#second-round-scheduling) cut that to tens of milliseconds. **The latency targets (p99 5 ms and 15 ms) are still missed,**
+because the machine is saturated; `docs/performance.md` has the current figures.
 
-## Runs
+## First round
 
 Each row is **one** full-size run, not three alternating ones, so only large differences mean anything. All have a warm-up of 24-30 s
 and 10 s of measurement unless noted, and none had a violation. Write latencies were within 15% of read latencies.
@@ -32,7 +33,7 @@ It **failed** one check: 2 unaffected groups changed view or epoch during the ki
 kill and 2,109 ms after the pause, against targets of 100 and 500 ms; all groups served after 1,856 and 1,328 ms. Where that time goes was
 not analysed. Saturation alone gives a p99 of 650 ms, and it raises the clients' and the failure detector's timeouts.
 
-## Kept
+### Kept
 
 - **C1 only for nodes on an oversubscribed machine** (`LocalNode`). C2 threads used 13.1 cores after the warm-up, three times
   the figure seen under contention, and the loops meanwhile ran profiling code. The cost is slower code: in `forlane-small` the replica
@@ -41,7 +42,7 @@ not analysed. Saturation alone gives a p99 of 650 ms, and it raises the clients'
 - **The client's silence timeout** fell back to 100 ms every 10 s. Keeping it raised cut new connections from 1,650 a second to 14-350.
   Its gain in latency is not separated from the machine becoming idle. The cost: after long delays, a paused primary is probed later.
 
-## Not kept
+### Not kept
 
 - **Pacing the WAL or the loops.** Under saturation a loop already waits 2 ms for a core, which batches as much. The WAL pacing saved
   0.2 cores, and would delay writes on an idle node.
@@ -54,7 +55,7 @@ not analysed. Saturation alone gives a p99 of 650 ms, and it raises the clients'
   numbers, so a saturated cluster still makes false suspicions.
 - A wrong guess: that wake-ups dominate. At this load a replica loop is scheduled only about 320 times a second.
 
-## CPU against the roofline
+### CPU against the roofline
 
 The idle run with a p99 of 412 ms:
 
@@ -74,5 +75,39 @@ Latency follows from fair scheduling. A runnable thread gets about 0.35 cores; t
 nodes 0.5, so these queue while the light nodes run small batches. Collector pauses of 20-50 ms every 3 s in nodes and generators would
 by themselves exceed the p99 target.
 
-**Not tried:** C2 after a warm-up of many minutes or with less inlining, an ahead-of-time cache, a concurrent collector, pacing that follows
-the run queue's delay, and cheaper control loops.
+## Second round: scheduling
+
+A profile of the first round's state was flat again, and a control loop spent about 400 µs per message, on cold C1 code. But the queues
+were not where the CPU went: the 16 generator loops were runnable all the time at 0.38 cores each, while 3-4 cores stayed idle.
+
+To compare settings within one run, the loops and the WAL read their pacing from a shared file, and a script changed it and the
+affinity every 8 s. Each cell is **one** window of 4.5 s. Builds ran beside all of them at idle priority and took 1-4 cores.
+
+| Scheduling groups | Compiler | Loop pacing | Cores | Read p50, p99 (ms) | Replica loops: running, waiting (cores) |
+|---|---|---|---|---|---|
+| One, default weight | C1 | None | Shared | 133, 648 (first round) | |
+| The same | C2, 90 s of warm-up | None | Shared | 68-118, 338-553 (six windows) | 12, 41 |
+| The same | C2 | 4 ms | Shared | 146, 952 | 13, 16 |
+| One, weight raised by `nice -20` | C2 | None | Shared | 22, 126 | 16, 33 |
+| The same | C2 | None | 22 for nodes, 10 for generators | 8, 87 | 15, 37 |
+| The same | C2 | 3 ms, WAL 6 ms | The same | 9, 44 | 14, 11 |
+| The same | C2 | 5 ms, WAL 6 ms | The same | 13, 54 | 12, 7 |
+| **One per process** | C2 | None | Shared | 6, 36 | 15, 30 |
+| The same | C2 | 3 ms | Shared | 7, 27 | 10, 5 |
+| The same | C2 | **By the wait for a core,** up to 3 ms | Shared | 5, 35-39 | 12, 9 |
+| The same | C2 | The same | 22 and 10 | 5, 56 | 11, 8 |
+
+- **The idle cores came from the autogroup.** All processes shared their shell's scheduling group, whose weight of 1,024 was spread over
+  32 cores. I found it by accident, when I raised the group's weight to keep builds from disturbing a run. `setsid` gives each process its
+  own group without any privilege, as a service manager does. This is a property of the test set-up, not a faster product. Its cost:
+  a process with several busy threads gets one share, which slows a starting node (`recovery-time.md`).
+- **C2** finishes within the warm-up of 60 s, for about 650 core-seconds. At equal batches the replica loops then need 4.6 cores of user time
+  instead of 8.3. The first round's "minutes" were the collapse that the compilers caused, not their work.
+- **Pacing by contention** (`LoopPacer`) saves 3 cores and shortens the run queue; the first round's 500 µs were too short to matter. The
+  limit was later raised to 10 ms with a faster response, for the bursts of a failover. That raised the p50 and was not measured by itself.
+- **Not kept:** affinity, which gains nothing once the groups are separate, and collapsed with one core per generator process; pacing of the
+  WAL (0.7 cores for 3 ms per write) and of the control loop (at most 0.3 cores); 32 generator loops, which cost 1.5 cores more.
+
+The floor, with every loop fully batched, is about 21 cores, 9 of them in the kernel, and the branch-pruning options of `failover.md`
+add about 3. A p99 of 5 ms needs unpaced loops with a core free at each wake-up; unpaced, they alone took 15 cores and waited for 30. So this
+machine cannot meet the target with this design. `read-rounds.md` has the one alternative that changed the p50, leases.

@@ -1,0 +1,46 @@
+# Failover under full load
+
+**Problem.** With `forlane` on one 32-core machine, the p99 of the operations of 25 groups in the 5 s after their primary's node fails
+should be 100 ms after a kill and 500 ms after a pause. It was 2.1 s for both. `docs/performance.md` has the current figures, which
+still miss both targets.
+
+## Where the time goes
+
+From the node logs and `_timeline_p99_ms` of the runs below, in milliseconds after the fault:
+
+| Phase | Kill | Pause |
+|---|---|---|
+| Detection | 190-250. The kernel frees the process's memory before it closes its sockets. | 320-400, the failure timeout |
+| View changes of all 25 groups, with their syncs | 100-130 more | 60-110 more |
+| The last group serves a client | 700-1,300 | 600-1,050 |
+| The backlog is gone | About 2,000 | About 1,200 |
+
+So the protocol takes a tenth of a second, and the rest is detection and CPU. About 4,000 clients open connections to the other members,
+each new primary runs code that it has not compiled, and the busiest namespace needs half a core where a thread gets little more.
+
+## Runs
+
+Each is **one** run of `mass-view-change --seed 301`, whose killed node leads `bench-001`, the second busiest namespace. Builds ran beside
+them at idle priority. None had a history violation or changed an unrelated view during a fault.
+
+| Change, cumulative | Kill p99 | Pause p99 | Failed operations | Expired sessions |
+|---|---|---|---|---|
+| The scheduling of `forlane.md` | Infinite | 970 ms | 358,029 | 2,657 |
+| `maxMessagesPerRead` of 1,024 for the listener | Infinite | 3,021 ms | 108,437 | 1,281 |
+| C2 compiles branches that have not run | Infinite | 2,200 ms | 17,819 | 991 |
+| **A thread that only accepts** | 1,840 ms | 829 ms | 0 | 0 |
+| C2 prunes branches again; with the client of `scale.md` and pacing up to 10 ms | 4,256 ms | 3,262 ms | 0 | 0 |
+
+- **One accept per iteration.** The kernel had counted 4 million overflows of accept queues. Clients timed out in the queue after 3 s and
+  connected again, so a busy node accepted only dead connections, and for 30 s not even its restarted peer's. I first blamed Netty's default
+  of 16 reads per iteration and raised it, which did nothing: its epoll transport continues only if the "bytes read", here the new file
+  descriptor, equal 1. A paced or busy loop thus accepted at most 300 connections a second.
+- **Deoptimization.** In the 3 s after a kill, the compilers of the nodes and generators used 12 cores, and the new primary's loop got
+  0.2. C2 leaves out branches that have not run, and a failover takes them in all 68 JVMs at once. With `PerMethodTrapLimit=0` and
+  `PerBytecodeTrapLimit=0` they used 8 cores for 1 s and 4 for 2 more, for code that runs for the first time. The options cost about a
+  quarter more user time in steady state, 3 cores on this workload. They stay, because failover matters more than throughput. The last row
+  has two other changes, so it overstates their gain by an unknown amount.
+- **Class loading.** Nodes now start from the class data archive, whose training run includes a failover. Not measured by itself.
+
+**Not tried:** connections to the next primary in advance, which would double their number; compiler threads at a lower priority; huge pages,
+which would shorten the kernel's teardown of a killed node.
