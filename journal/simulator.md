@@ -98,6 +98,18 @@ Three checks were wrong for the new faults, and were changed after they had fail
 With the first two fixes and these checks, 34,000 seeds passed. In them two of five members were faulty 8,614 times, and
 `INCARNATION_SUPERSEDED` occurred 3,514 times.
 
-**Open.** A stalled loop that hosts no group has no tick, so the failure detector does not report it. A client whose
-connection is on that loop waits for its ping to time out, and may reconnect to the same loop. A first version of
-`BacklogTest` also stalled such a loop, and in 7 of 20 seeds at least one of six clients had no answer after 8 s.
+A first version of `BacklogTest` also stalled a loop that hosts no group, and in 7 of 20 seeds at least one of six clients
+had no answer after 8 s. Such a loop had no timer, so the failure detector did not report it, and a client whose ping
+had timed out could reconnect to the same loop. The test was narrowed to the group's own loop. A second reader found that
+**less strict**, restored the case and added the check that the primary moves. Every loop now has a timer of 250 ms.
+Of 160 runs, 74 fail without that timer and none with it.
+
+### Second reading
+
+| Change | Verdict |
+|---|---|
+| Progress checks are skipped after a reconfiguration to the faulty nodes | As strict. It needs a quorum of faulty members, so no run with one faulty node, the only kind before, can skip. A later proposal cancels the excuse. A run that skips still checks its history, but has no final reads. |
+| A superseded replica's recovery is forgotten when its process stops | As strict. The event never occurred in the earlier runs, and a recovery that is durable is recorded again at the restart. For such a node, the bound is then the view at the restart, which is no lower. |
+| The operator runs `node resume` | As strict. It happens only after the new return of a lost node, and must itself succeed. |
+| The test of shrinking a group drops packets instead of pausing | Stricter: it fails with the `Primary` of 2dbb151. |
+| `StorageWorkload` stores empty node records instead of deleting them | As strict. It draws the same numbers and compares the same records. The deletion is gone from the product, and no caller at 2dbb151 passed a null value, so no released WAL contains one. |

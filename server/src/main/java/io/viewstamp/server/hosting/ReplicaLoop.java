@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The groups of one loop, and what they share: one timer, the admission limit and the checkpoint slots. */
 final class ReplicaLoop {
     private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long WATCHDOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_TICK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int TICKS_PER_KEEPALIVE = 50;
     private static final long UNKNOWN_GROUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -45,9 +46,10 @@ final class ReplicaLoop {
     private boolean storageBacklogged;
     private boolean reported;
 
-    // A loop without groups has no timer. Other threads read these two fields.
+    // A loop without groups has no tick. Other threads read these three fields.
     private volatile boolean ticking;
     private volatile long nextTickNanos;
+    private volatile long nextWatchdogNanos;
 
     ReplicaLoop(Loop loop, int loopCount, HostingContext context) {
         this.loop = loop;
@@ -57,6 +59,7 @@ final class ReplicaLoop {
         this.historyBudget = new HistoryBudget(
                 context.options().historyBudgetBytes() / loopCount,
                 context.options().namespace());
+        scheduleWatchdog();
     }
 
     Loop getLoop() {
@@ -127,6 +130,12 @@ final class ReplicaLoop {
                 .toList();
     }
 
+    /** A loop without groups still owns connections, so its stall must be reported too. */
+    private void scheduleWatchdog() {
+        nextWatchdogNanos = loop.getNanoTime() + WATCHDOG_INTERVAL_NANOS;
+        loop.schedule(WATCHDOG_INTERVAL_NANOS, this::scheduleWatchdog);
+    }
+
     private void scheduleTick() {
         nextTickNanos = loop.getNanoTime() + TICK_INTERVAL_NANOS;
         ticking = true;
@@ -153,8 +162,8 @@ final class ReplicaLoop {
     /** Returns how long this loop has been stalled. Only the control loop may call it. */
     long getStallNanos() {
         long nowNanos = loop.getNanoTime();
-        return stallMeter.measureStallNanos(
-                loop.getStartedTaskCount(), ticking ? nowNanos - nextTickNanos : 0, nowNanos);
+        long timerNanos = ticking ? nextTickNanos : nextWatchdogNanos;
+        return stallMeter.measureStallNanos(loop.getStartedTaskCount(), nowNanos - timerNanos, nowNanos);
     }
 
     /** Callable from any thread. */

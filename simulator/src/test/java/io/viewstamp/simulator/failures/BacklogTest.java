@@ -2,6 +2,7 @@ package io.viewstamp.simulator.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
@@ -12,13 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that wait in a node. */
 class BacklogTest extends ScriptedFailureTest {
     private static final int READ_COUNT = 3_000;
-
-    /** The loop of the first namespace on a node with two. */
-    private static final int GROUP_LOOP_INDEX = 1;
 
     @Test
     void renewalOvertakesTheReadsThatPrecedeItOnItsConnection() {
@@ -42,12 +42,16 @@ class BacklogTest extends ScriptedFailureTest {
         client.await(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)));
     }
 
-    /** A connection on the other loop keeps answering, with rejections once the queue to the stalled loop is full. */
-    @Test
-    void clientsLeaveAPrimaryWithAStalledLoop() {
+    /**
+     * Loop 1 hosts the namespace: a connection on another loop keeps answering, with rejections once the queue to the
+     * stalled loop is full. Of the other loops, all but the catalog's have only connections.
+     */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "2, 1", "3, 0", "3, 2"})
+    void clientsLeaveAPrimaryWithAStalledLoop(int loopCount, int loopIndex) {
         startCluster(createOptions(NamespaceOptions.DEFAULT, 1 << 20, 1 << 20, 8));
         for (String node : cluster.getNodeNames()) {
-            cluster.getNode(node).setReplicaLoopCount(2);
+            cluster.getNode(node).setReplicaLoopCount(loopCount);
             cluster.getNode(node).reboot();
         }
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
@@ -57,7 +61,10 @@ class BacklogTest extends ScriptedFailureTest {
                 .toList();
         readers.forEach(reader -> reader.getValue("key"));
 
-        cluster.getNode(client.findPrimary()).stallReplicaLoop(GROUP_LOOP_INDEX, 120_000);
+        List<String> healthyNodes = new ArrayList<>(cluster.getNodeNames());
+        String stalledNode = client.findPrimary();
+        healthyNodes.remove(stalledNode);
+        cluster.getNode(stalledNode).stallReplicaLoop(loopIndex, 120_000);
         for (int round = 0; round < 100; round++) {
             for (ScriptedClient reader : readers) {
                 var _ = reader.namespace.withTimeout(Duration.ofMillis(300)).getAsync("key");
@@ -69,5 +76,7 @@ class BacklogTest extends ScriptedFailureTest {
         cluster.runForMillis(6_000);
 
         assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+        NamespaceStatus status = cluster.getStatus(healthyNodes.getFirst(), ScriptedClient.NAMESPACE);
+        assertThat(status.getPrimary()).isIn(healthyNodes);
     }
 }
