@@ -1,6 +1,7 @@
 package io.viewstamp.client;
 
 import static io.viewstamp.client.ScriptedCluster.createRoute;
+import static io.viewstamp.client.ScriptedCluster.getError;
 import static io.viewstamp.client.ScriptedCluster.getValue;
 import static io.viewstamp.protocol.Request.BodyCase.LOCATE_PRIMARY;
 import static io.viewstamp.protocol.Request.BodyCase.RANGE;
@@ -8,6 +9,8 @@ import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,6 +91,39 @@ class CongestionTest extends ScriptedTest {
         readWithDelay(6000);
         readWithDelay(0);
         assertThat(countBatches(40)).isPositive();
+    }
+
+    private void raiseBatchIntervalAboveOneSecond() {
+        readWithDelay(0);
+        for (int stallCount = 0; stallCount < 4; stallCount++) {
+            readWithDelay(250);
+        }
+    }
+
+    @Test
+    void callWaitsForABatchForAtMostAFifthOfItsTimeout() {
+        raiseBatchIntervalAboveOneSecond();
+        loop.advanceMillis(50);
+        CompletableFuture<?> read = namespace.withTimeout(Duration.ofSeconds(1)).getAsync("key");
+        loop.advanceMillis(190);
+        assertThat(answerBatch()).isZero();
+        loop.advanceMillis(20);
+        assertThat(answerBatch()).isOne();
+        getValue(read);
+    }
+
+    @Test
+    void backlogIsShedWhileTheConnectionSendsBatches() {
+        raiseBatchIntervalAboveOneSecond();
+        Namespace limited = namespace.withTimeout(Duration.ofSeconds(1));
+        CompletableFuture<?> retried = limited.getAsync("key");
+        a.take(RANGE).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
+        loop.runDueTasks();
+        CompletableFuture<?> late = limited.getAsync("key");
+        loop.advanceMillis(600);
+        a.take(RANGE).respond(createRange(1, false));
+        getValue(retried);
+        assertThat(getError(late)).hasMessageContaining("overloaded");
     }
 
     @Test

@@ -38,6 +38,11 @@ final class CallQueue {
         return head;
     }
 
+    @Nullable
+    Call getNextUnsent() {
+        return nextUnsent;
+    }
+
     boolean isEmpty() {
         return head == null;
     }

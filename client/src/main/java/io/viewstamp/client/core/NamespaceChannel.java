@@ -270,7 +270,7 @@ public final class NamespaceChannel {
             enqueueRegistration(nowNanos);
         }
         for (Call call = peekSendable(nowNanos); call != null; call = peekSendable(nowNanos)) {
-            if (call.kind != Call.Kind.RENEWAL && locator.isWaitingForBatch(nowNanos)) {
+            if (call.kind != Call.Kind.RENEWAL && locator.isWaitingForBatch(call, nowNanos)) {
                 return;
             }
             NodeConnection primary = locator.acquirePrimary(nowNanos);
@@ -406,15 +406,16 @@ public final class NamespaceChannel {
 
     /** Renewals and streams are few, and are worth a late attempt. */
     private void shedLateCalls(long nowNanos) {
-        if (locator.getBatchIntervalNanos() > 0) {
-            // The calls wait for a batch, not for capacity, and the round trip is that of a past stall.
-            return;
-        }
         shedLateCalls(reads, nowNanos);
         shedLateCalls(writes.getQueue(), nowNanos);
     }
 
     private void shedLateCalls(CallQueue queue, long nowNanos) {
+        Call nextUnsent = queue.getNextUnsent();
+        if (nextUnsent != null && locator.mayPacerHaveDelayed(nextUnsent, nowNanos)) {
+            // The calls wait for a batch, not for capacity, and the round trip is that of a past stall.
+            return;
+        }
         List<Call> lateCalls = queue.listLateCalls(nowNanos);
         if (!lateCalls.isEmpty()) {
             failCalls(lateCalls, getOverloadFailure());

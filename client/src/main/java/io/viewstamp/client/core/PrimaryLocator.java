@@ -98,16 +98,20 @@ final class PrimaryLocator {
     }
 
     /** Returns the minimum time between batches of calls to the primary; see {@link SendPacer}. */
-    long getBatchIntervalNanos() {
+    private long getBatchIntervalNanos() {
         return primary == null ? 0 : primary.getPacer().getIntervalNanos();
     }
 
-    /** Returns true if calls must wait for the primary's next batch, and then requests a wake-up for it. */
-    boolean isWaitingForBatch(long nowNanos) {
+    boolean mayPacerHaveDelayed(Call call, long nowNanos) {
+        return primary != null && primary.getPacer().mayHaveDelayed(call, nowNanos);
+    }
+
+    /** Returns true if {@code call} must wait for the primary's next batch, and then requests a wake-up for it. */
+    boolean isWaitingForBatch(Call call, long nowNanos) {
         if (primary == null || !primary.isReady()) {
             return false;
         }
-        long sendNanos = primary.getPacer().getNextSendNanos(nowNanos);
+        long sendNanos = primary.getPacer().getNextSendNanos(call, nowNanos);
         if (sendNanos > nowNanos) {
             core.wakeAt(sendNanos);
         }

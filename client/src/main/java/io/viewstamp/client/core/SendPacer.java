@@ -20,6 +20,9 @@ final class SendPacer {
     private static final long MAX_INTERVAL_NANOS = 2 * SECOND_NANOS;
     private static final int DECAY_DIVISOR = 32;
 
+    /** A call waits for a batch for at most its timeout divided by this; the default timeout permits every interval. */
+    private static final int TIMEOUT_DIVISOR = 5;
+
     /** An answer this prompt has met no queue, so the penalty of a past outage decays faster. */
     private static final long UNQUEUED_ANSWER_NANOS = 10 * MILLISECOND_NANOS;
 
@@ -45,11 +48,23 @@ final class SendPacer {
         return Math.max(0, penaltyNanos - STALL_PENALTY_NANOS);
     }
 
-    /** Returns the earliest time at which a call may be sent, which may be in the past. */
-    long getNextSendNanos(long nowNanos) {
+    /** Returns the earliest time at which {@code call} may be sent, which may be in the past. */
+    long getNextSendNanos(Call call, long nowNanos) {
         return nowNanos < Math.max(batchStartNanos, lastAnswerNanos) + BATCH_NANOS
                 ? nowNanos
-                : batchStartNanos + getIntervalNanos();
+                : Math.min(batchStartNanos + getIntervalNanos(), call.queuedNanos + getMaxDelayNanos(call));
+    }
+
+    /**
+     * Returns true if the interval, and not a backlog, can explain why {@code call} is unsent. The factor of 2 allows
+     * for a late timer.
+     */
+    boolean mayHaveDelayed(Call call, long nowNanos) {
+        return getIntervalNanos() > 0 && nowNanos - call.queuedNanos <= 2 * getMaxDelayNanos(call);
+    }
+
+    private static long getMaxDelayNanos(Call call) {
+        return (call.deadlineNanos - call.queuedNanos) / TIMEOUT_DIVISOR;
     }
 
     void recordSend(long nowNanos) {
