@@ -22,7 +22,7 @@ scenario took the closed loop's rate as the peak, and then reported a goodput of
 loop until the cluster saturates.
 
 **Runs after the changes**, on a shared 32-core VM. No run had a history violation, a view change, an expired session or
-a lost shard, and all operations succeeded 2 s after the overload.
+a lost shard, and all operations succeeded 2 s after the overload, except for 0.2% at a33c6fe.
 
 | Code | Generator cores | Peak ops/s | Goodput at three times that | Success beside the hot namespace | RSS | Result |
 |---|---|---|---|---|---|---|
@@ -30,6 +30,7 @@ a lost shard, and all operations succeeded 2 s after the overload.
 | The same | 29 | 159,000 | 224,000 | 97.5% | 670 MB | Failed the limit of 99% |
 | 300f378 | 29 | 152,000 | 212,000 | 99.3%, p99 874 ms | 654 MB | Passed |
 | fcc98fd, idle machine | 29 | 165,000 | 250,000 | 98.7% | 672 MB | Failed the limit of 99% |
+| a33c6fe, idle machine | 29 | 333,000 | 273,000 | 85.1% | 684 MB | Failed the limit of 99%; see "Batches and short timeouts" |
 
 ## The neighbours of a hot namespace
 
@@ -68,6 +69,32 @@ The window, the shares and the early failures were not measured apart. The quant
 | | 512 | 110,000 | 27 to 28 ms | 128 to 134 ms |
 
 A quantum of 128 gives the neighbours the lowest latency, but the hot group loses its batches and over half its goodput.
+
+## Batches and short timeouts
+
+At a33c6fe the hot namespace served only 22,000 of 1,091,000 operations/s, and 15% of its neighbours' operations failed.
+`SendPacer` takes the late answers of an overloaded node for lost packets. It then held calls for up to 2 s, twice their
+timeout, and suspended the shedding of late calls. Its interval decays slowly, so it also outlasted the overload.
+
+Since d9b572d a batch leaves once the next call has waited for a fifth of its timeout, and a queue sheds again once that
+call has waited for two fifths. The two parts were not measured apart. The default timeout of 10 s still permits the whole
+interval; the congested network of [scale.md](scale.md) was not measured again. Only the next call's timeout counts, so a
+call with a short timeout can still expire behind one with a long timeout in the same namespace.
+
+A throwaway copy of the scenario ran both phases in sequence on an 8-core VM. After the warm-up it moved the three nodes
+to two cores. It offered 517,000 operations/s to all namespaces, then about 425,000 to the hot one and 69,000 to the others.
+Each figure is one run, and the first two rows alternated.
+
+| Client | Goodput of all namespaces | Hot goodput | Success beside it | Success afterwards |
+|---|---|---|---|---|
+| a33c6fe | 174,000; 176,000 | 34,000; 45,000 | 85.2%; 90.2% | 72%; 78% |
+| d9b572d | 183,000; 158,000 | 63,000; 56,000 | 100.0%; 99.8% | 100%; 100% |
+| No batches | 121,000 | 27,000 | 96.2% | 100% |
+
+With a core per node the failure did not appear at 448,000 operations/s (99.98%). At 685,000 the generators were saturated
+too, and the success was 61% before, 99.9% after, 95% without batches, and 97% after the change but without `LoopPacer`'s
+contention interval, in single runs. So both pacers stay. On a second, much slower VM with all nodes on one core, the
+neighbours' load alone exceeded the capacity, and under 30% of it succeeded with either client.
 
 ## The peak
 
