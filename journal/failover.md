@@ -16,7 +16,7 @@ From the node logs and `_timeline_p99_ms` of the runs below, in milliseconds aft
 | The backlog is gone | About 2,000 | About 1,200 |
 
 So the protocol takes a tenth of a second, and the rest is detection and CPU. About 4,000 clients open connections to the other members,
-each new primary runs code that it has not compiled, and the busiest namespace needs half a core where a thread gets little more.
+each new primary runs code that it has not compiled, and the busiest of them needs half a core where a thread gets little more.
 
 ## Runs
 
