@@ -29,8 +29,8 @@ public final class FaultProxy implements AutoCloseable {
     /** The label of clients that connect to advertised addresses. */
     public static final String CLIENTS = "clients";
 
-    /** Spreads the two sockets per connection over processes, each with its own file descriptor limit. */
-    private static final int NODES_PER_PROCESS = 10;
+    /** Spreads the two sockets per connection over processes, each with its own file descriptor limit and CPU share. */
+    private static final int NODES_PER_PROCESS = 5;
 
     private record Backend(Process process, int port, Map<String, String> addressesByLabel) {}
 
@@ -109,7 +109,9 @@ public final class FaultProxy implements AutoCloseable {
 
     private static Process startProcess() {
         try {
+            // In the caller's scheduling group, all proxies together would get the share of one node.
             return new ProcessBuilder(
+                            "setsid",
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
                             "-XX:+UseSerialGC",

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 /** A proxy process. Executes one JSON {@link ProxyCommand} per input line, and exits at the end of its input. */
 final class ProxyServer {
     static final String ACKNOWLEDGEMENT = "ok";
-    private static final int EVENT_LOOP_COUNT = 2;
+    private static final int EVENT_LOOP_COUNT = 1;
 
     private ProxyServer() {}
 
