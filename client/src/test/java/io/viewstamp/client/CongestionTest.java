@@ -9,6 +9,7 @@ import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
@@ -110,6 +111,47 @@ class CongestionTest extends ScriptedTest {
         loop.advanceMillis(20);
         assertThat(answerBatch()).isOne();
         getValue(read);
+    }
+
+    @Test
+    void renewalsOfAnotherNamespaceDoNotPostponeABatch() {
+        cluster.route = createRoute(2, 0).toBuilder().setNamespace("other").build();
+        Namespace other = client.getNamespace("other").withTimeout(Duration.ofMinutes(1));
+        CompletableFuture<?> first = other.getAsync("key");
+        answerBatch();
+        getValue(first);
+        cluster.route = createRoute(1, 0);
+        raiseBatchIntervalAboveOneSecond();
+        cluster.openSession(namespace, 1500);
+        loop.advanceMillis(50);
+
+        CompletableFuture<?> read = other.getAsync("key");
+        assertThat(answerBatch()).isZero();
+        loop.advanceMillis(2000);
+        assertThat(answerBatch()).isOne();
+        getValue(read);
+    }
+
+    @Test
+    void recoveryFromAnEvictionDoesNotWaitForABatch() {
+        raiseBatchIntervalAboveOneSecond();
+        CompletableFuture<?> write = namespace.putAsync("key", "value");
+        Exchange attempt = a.takeCommand(Command.BodyCase.PUT);
+        loop.advanceMillis(50);
+        attempt.reject(FailureCode.CLIENT_EVICTED);
+        a.takeCommand(Command.BodyCase.UNREGISTER_CLIENT);
+        assertThat(write).isNotDone();
+    }
+
+    @Test
+    void pauseAfterAnOutOfOrderWriteIsNotSilence() {
+        CompletableFuture<?> write = namespace.putAsync("key", "value");
+        a.takeCommand(Command.BodyCase.PUT)
+                .reject(Failure.newBuilder().setCode(FailureCode.OUT_OF_ORDER).setRetryDelayMillis(1000));
+        loop.advanceMillis(1100);
+        a.takeCommand(Command.BodyCase.PUT).respondWithRevision(1);
+        getValue(write);
+        assertThat(b.probeCount + c.probeCount).isZero();
     }
 
     @Test

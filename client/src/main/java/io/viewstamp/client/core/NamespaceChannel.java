@@ -372,9 +372,7 @@ public final class NamespaceChannel {
                     locator.setLastProblem(failure.getMessage());
                 }
                 scheduleRetry(call, queue);
-                if (failure.getCode() == FailureCode.OVERLOADED) {
-                    locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
-                }
+                locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
             }
             case NAMESPACE_NOT_FOUND -> {
                 scheduleRetry(call, queue);
@@ -383,9 +381,10 @@ public final class NamespaceChannel {
             case CLIENT_EVICTED -> {
                 // The pause keeps a full client table from causing a loop of registrations.
                 writes.getQueue().recordOverload(core, failure, nowNanos);
-                failCalls(
-                        call.kind == Call.Kind.WRITE ? writes.recoverFromEviction(this::endAttempt) : List.of(call),
-                        failure);
+                List<Call> failedCalls =
+                        call.kind == Call.Kind.WRITE ? writes.recoverFromEviction(this::endAttempt) : List.of(call);
+                locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
+                failCalls(failedCalls, failure);
             }
             default -> {
                 call.outcomeUnknown &= !WritePipeline.isExecutedResult(failure.getCode());

@@ -36,6 +36,10 @@ final class SendPacer {
 
     private long penaltyNanos;
     private long batchStartNanos;
+
+    /** The start of the last batch that was due. An earlier send, such as a renewal, must not postpone the next. */
+    private long intervalStartNanos;
+
     private long lastAnswerNanos;
     private long lastStallEndNanos;
     private long nextDecayNanos;
@@ -52,7 +56,7 @@ final class SendPacer {
     long getNextSendNanos(Call call, long nowNanos) {
         return nowNanos < Math.max(batchStartNanos, lastAnswerNanos) + BATCH_NANOS
                 ? nowNanos
-                : Math.min(batchStartNanos + getIntervalNanos(), call.queuedNanos + getMaxDelayNanos(call));
+                : Math.min(intervalStartNanos + getIntervalNanos(), call.queuedNanos + getMaxDelayNanos(call));
     }
 
     /**
@@ -70,6 +74,9 @@ final class SendPacer {
     void recordSend(long nowNanos) {
         if (nowNanos >= batchStartNanos + BATCH_NANOS) {
             batchStartNanos = nowNanos;
+        }
+        if (nowNanos >= intervalStartNanos + getIntervalNanos()) {
+            intervalStartNanos = nowNanos;
         }
     }
 
