@@ -67,3 +67,20 @@ The election and shard checks have been shown to fail only on constructed record
 
 At f1c01fd, seeds 6 to 15 ran with `--duration 130`, each on its own 4-core VM and in a process session of its own. All ten
 passed all 33 checks, the seeds 6 and 7 that a SIGHUP had ended included.
+
+## Second reading of the changes after 2dbb151
+
+[simulator.md](simulator.md#second-reading) has the simulator's tests.
+
+| Change | Verdict |
+|---|---|
+| `overload` probes for its peak up to the overload | Stricter. The peak can only rise, and the load and the required goodput follow it. The load factor is a new check. |
+| A scenario waits for gossip of its namespaces before it arranges them | As strict. The wait precedes the load and the faults, fails after 2 minutes, and replaces no check. |
+| Each test process has its own session; warmed-up nodes use C2 | The same checks and limits, in an easier environment, so times do not compare with those of earlier runs. Accepted, because a deployed node has both, and a node that starts under load still has C1 only. `random-faults` uses C1 as before. |
+| `split-heal` runs the old disk first, and counts its disk faults | As strict as at first: at full size, a side without an old and an empty disk fails the run. |
+| `ClusterObserver.WAIT_TIMEOUT` | 2 minutes, as at first. |
+
+The product's changes were read for wrong answers and lost data: records that are overwritten in place against
+snapshots, imports, watches and cached results; reused chunks against open snapshots and a rebuilt replica; the lookup
+cache; the shared index of past revisions; batched watch events; held probes; and the order of parked writes. The reading
+found none. Two losses of availability were found by tests, and are in [simulator.md](simulator.md).

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
 
-    /** The longest time without faults from one member's acknowledgement of an entry until another's arrives. */
-    private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100 * Scheduler.MILLISECOND;
-
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final Cluster cluster;
@@ -97,35 +94,32 @@ public final class Simulation {
         }
         if (!checkProgressUnderLastingFaults()) {
             scheduler.incrementCounter("liveness.majority_lost_by_reconfiguration");
-            checkHistory();
-            return;
-        }
-        workload.startFinalReads();
-        awaitProgress("final reads", workload::listMissingReads);
-        if (Randomness.drawPercent(random, 20)) {
+        } else if (Randomness.drawPercent(random, 20)) {
             checkRefusalAfterExcessLoss();
         }
         checkHistory();
     }
 
     /**
-     * Starts when no fault is pending and every member has recovered. Returns false if the faults hit a majority of a
-     * configuration that was already being proposed, which no protocol can prevent.
+     * Starts when no fault is pending and every member has recovered, and ends with the final reads. Returns false if
+     * the faults hit a majority of a configuration that was already being proposed, which no protocol can prevent.
      */
     private boolean checkProgressUnderLastingFaults() {
         long outageNanos = 3 * PROGRESS_TIMEOUT_NANOS;
-        long proposalEndNanos = scheduler.getNowNanos() + MAX_ACKNOWLEDGEMENT_DELAY_NANOS;
         List<Long> groupIds =
                 workload.getNamespaces().stream().map(workload::getGroupId).toList();
         String lostNode = Randomness.drawPercent(random, 25) ? faults.destroyOneNode(outageNanos) : null;
-        List<String> minority = lostNode == null ? faults.disableMinority(groupIds, outageNanos) : List.of();
-        if (lostNode != null) {
+        if (lostNode == null) {
+            faults.disableMinority(groupIds, outageNanos);
+        } else {
             workload.declareLost(lostNode, outageNanos);
         }
-        BooleanSupplier majorityLost = () -> groupIds.stream()
-                .anyMatch(groupId -> cluster.getMonitor().wasReconfiguredTo(groupId, minority, proposalEndNanos));
+        BooleanSupplier majorityLost =
+                () -> groupIds.stream().anyMatch(cluster.getMonitor()::wasReconfiguredToFaultyMajority);
         workload.resetProgress();
         awaitProgress("lasting faults", () -> majorityLost.getAsBoolean() ? List.of() : workload.listMissingProgress());
+        workload.startFinalReads();
+        awaitProgress("final reads", () -> majorityLost.getAsBoolean() ? List.of() : workload.listMissingReads());
         return !majorityLost.getAsBoolean();
     }
 

@@ -116,9 +116,8 @@ public final class FaultInjector {
     /**
      * Gives each of up to three nodes a fault for {@code durationNanos}. The other nodes stay connected with each other
      * and with the clients, and hold a majority of each of {@code groupIds}, so these groups must make progress.
-     * Returns the faulty nodes.
      */
-    public List<String> disableMinority(List<Long> groupIds, long durationNanos) {
+    public void disableMinority(List<Long> groupIds, long durationNanos) {
         int maxNodeCount = random.nextInt(1, 4);
         List<String> minority = new ArrayList<>();
         for (String node : drawElements(
@@ -137,13 +136,13 @@ public final class FaultInjector {
             scheduler.incrementCounter("liveness.faulty_members." + faultyCount + "_of_" + members.size());
         }
         minority.forEach(node -> injectLastingFault(getMachine(node), durationNanos));
-        return minority;
     }
 
     private void injectLastingFault(Machine machine, long durationNanos) {
         Fault fault = drawElement(random, LASTING_FAULTS);
         String node = machine.getName();
         scheduler.incrementCounter("liveness.fault." + fault);
+        cluster.getMonitor().onLastingFault(node, fault);
         if (fault == Fault.ONE_WAY_PARTITION) {
             boolean outbound = random.nextBoolean();
             scheduler.printTrace("FAULT block the links " + (outbound ? "from " : "to ") + node);

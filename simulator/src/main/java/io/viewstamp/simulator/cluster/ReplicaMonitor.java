@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,10 +24,15 @@ public final class ReplicaMonitor {
     /** Stands for an entry that the protocol itself appends, such as the first one of a view. */
     private static final byte[] NO_COMMAND = new byte[0];
 
+    /** The longest time without faults from one member's acknowledgement of an entry until another's arrives. */
+    private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100 * Scheduler.MILLISECOND;
+
     private final Scheduler scheduler;
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<String, byte[]> checkpointsByPosition = new HashMap<>();
     private final LossBudget lossBudget = new LossBudget();
+    private final Map<String, Long> lastingFaultStartNanosByNode = new HashMap<>();
+    private final Set<String> fullDiskNodes = new TreeSet<>();
     private Consumer<String> onTransition = _ -> {};
     private Consumer<String> onCommit = _ -> {};
 
@@ -75,11 +81,24 @@ public final class ReplicaMonitor {
         return affectedCount < latest.getQuorumSize();
     }
 
-    /** Returns true if a reconfiguration that was proposed until {@code endNanos} gave {@code nodes} the majority. */
-    public boolean wasReconfiguredTo(long groupId, List<String> nodes, long endNanos) {
+    /** A node with a full disk works, and syncs entries, until it has to extend a file. Its fault starts then. */
+    void onLastingFault(String node, FaultInjector.Fault fault) {
+        if (fault == FaultInjector.Fault.DISK_FULL) {
+            fullDiskNodes.add(node);
+        } else {
+            lastingFaultStartNanosByNode.put(node, scheduler.getNowNanos());
+        }
+    }
+
+    /** Returns true if the group's majority has lasting faults, of which one was too late to prevent its proposal. */
+    public boolean wasReconfiguredToFaultyMajority(long groupId) {
         Configuration latest = getLatestConfiguration(groupId);
-        return getGroup(groupId).lastProposalNanos <= endNanos
-                && latest.members().stream().filter(nodes::contains).count() >= latest.getQuorumSize();
+        LongSummaryStatistics faultStarts = latest.members().stream()
+                .filter(lastingFaultStartNanosByNode::containsKey)
+                .mapToLong(lastingFaultStartNanosByNode::get)
+                .summaryStatistics();
+        return faultStarts.getCount() >= latest.getQuorumSize()
+                && getGroup(groupId).lastProposalNanos <= faultStarts.getMax() + MAX_ACKNOWLEDGEMENT_DELAY_NANOS;
     }
 
     /** Describes the members of the group's latest epoch that are not normal in it; empty if there is none. */
@@ -246,6 +265,9 @@ public final class ReplicaMonitor {
                 if (process.isAlive()) {
                     scheduler.incrementCounter("node.storage_failed");
                     checkInjectedFailure(cause);
+                    if (fullDiskNodes.remove(node)) {
+                        lastingFaultStartNanosByNode.put(node, scheduler.getNowNanos());
+                    }
                     onNodeStopped(node);
                 }
             }
