@@ -46,6 +46,10 @@ final class Candidate {
         return firstGrant;
     }
 
+    String getNamespace() {
+        return handle.namespace.name();
+    }
+
     void sendFencedPut(long scheduledNanos, Runnable onDone) {
         handle.sendFencedPut(election, token, scheduledNanos, onDone);
     }

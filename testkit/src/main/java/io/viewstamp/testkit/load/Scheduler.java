@@ -1,10 +1,12 @@
 package io.viewstamp.testkit.load;
 
 import io.viewstamp.testkit.workload.AliasTable;
+import io.viewstamp.testkit.workload.NamespacePlan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Issues one event loop's share of the operations: at Poisson times, or with a fixed number pending. */
 final class Scheduler {
@@ -32,6 +34,10 @@ final class Scheduler {
     private final Runnable tickTask = this::runTick;
 
     private AliasTable handleSampler;
+
+    /** The namespace whose rate differs from its share of the workload; empty if none does. */
+    private String rescaledNamespace = "";
+
     private boolean closedLoop;
     private boolean ticking;
     private double meanGapNanos;
@@ -66,6 +72,7 @@ final class Scheduler {
                 rates[i] = workloadRates[i] * rateFactor;
             }
         }
+        rescaledNamespace = namespace;
         handleSampler = new AliasTable(rates);
         meanGapNanos = 1e9 / Arrays.stream(rates).sum();
     }
@@ -141,17 +148,31 @@ final class Scheduler {
 
     private void sendWrite(WorkerHandle handle, long scheduledNanos) {
         double choice = context.random.nextDouble();
-        List<Candidate> leaders = context.leaders;
         if (choice < context.workload.casFraction()) {
             handle.sendCompareAndSet(scheduledNanos, onOperationDone);
-        } else if (1 - choice <= context.workload.fencedFraction()
-                && handle.namespace.shardCount() > 0
-                && !leaders.isEmpty()) {
-            // Shards are distributed over namespaces like operations, so any leader keeps that distribution.
-            leaders.get(context.random.nextInt(leaders.size())).sendFencedPut(scheduledNanos, onOperationDone);
+            return;
+        }
+        Candidate leader = 1 - choice <= context.workload.fencedFraction() ? chooseLeader(handle.namespace) : null;
+        if (leader != null) {
+            leader.sendFencedPut(scheduledNanos, onOperationDone);
         } else {
             handle.sendPut(scheduledNanos, onOperationDone);
         }
+    }
+
+    /**
+     * Shards are distributed over namespaces like operations, so any leader keeps that distribution. The writes of a
+     * rescaled namespace must stay in it.
+     */
+    private @Nullable Candidate chooseLeader(NamespacePlan namespace) {
+        List<Candidate> leaders = namespace.name().equals(rescaledNamespace)
+                ? context.leaders.stream()
+                        .filter(leader -> leader.getNamespace().equals(rescaledNamespace))
+                        .toList()
+                : context.leaders;
+        return namespace.shardCount() == 0 || leaders.isEmpty()
+                ? null
+                : leaders.get(context.random.nextInt(leaders.size()));
     }
 
     private void completeOperation() {

@@ -127,7 +127,15 @@ final class Overload implements Scenario {
     private double measureRateAndStop(ScenarioRun run, Duration warmUp) throws InterruptedException {
         Window window = holdLoad(run, warmUp, run.size.choose(Duration.ofSeconds(4), Duration.ofSeconds(1)));
         run.load.stopLoad();
-        return window.measure(run, _ -> true).getAchievedOpsPerSecond();
+        WindowStatistics statistics = window.measure(run, _ -> true);
+        LOG.info("writes were {}% of the successes", Math.round(100 * getWriteShare(statistics)));
+        return statistics.getAchievedOpsPerSecond();
+    }
+
+    /** A write costs several reads, so goodputs are comparable only at similar shares. */
+    private static double getWriteShare(WindowStatistics window) {
+        double successCount = window.getReadsAndWrites().getCount() - window.getFailedCount();
+        return (window.getWrites().getCount() - window.getWrites().getFailedCount()) / successCount;
     }
 
     private void overloadAllNamespaces(ScenarioRun run, double peakRate) throws InterruptedException {
@@ -192,6 +200,7 @@ final class Overload implements Scenario {
                 (double) window.getUnsentCount() / window.getReadsAndWrites().getCount();
         run.report
                 .addField(prefix + "_offered_ops_per_s", Math.round(window.getOfferedOpsPerSecond()))
+                .addDecimal(prefix + "_write_share", getWriteShare(window))
                 .addField(prefix + "_goodput_ops_per_s", Math.round(window.getAchievedOpsPerSecond()))
                 .addField(prefix + "_errors", window.getErrorCounts());
         run.checks.checkTiming(
@@ -202,6 +211,7 @@ final class Overload implements Scenario {
     private static void checkSuccess(ScenarioRun run, String prefix, WindowStatistics window) {
         double fraction = window.getAchievedOpsPerSecond() / window.getOfferedOpsPerSecond();
         run.report
+                .addField(prefix + "_offered_ops_per_s", Math.round(window.getOfferedOpsPerSecond()))
                 .addDecimal(prefix + "_success_percent", 100 * fraction)
                 .addField(prefix + "_errors", window.getErrorCounts())
                 .addDecimal(prefix + "_p99_ms", window.getReadsAndWrites().getPercentileMillis(99));
