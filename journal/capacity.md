@@ -185,3 +185,34 @@ Halving that threshold would double the checkpoint writes, which share the disk 
 The old search stopped at 1.1 times the saturated rate, which capped ZooKeeper, and one slow step capped it for good. It now
 raises the rate until one fails, and the majority of three steps decides each rate. Repeating only failed steps would have been
 cheaper, but reports the better of two.
+
+### Result, and the distance to the roofline
+
+Three runs of 9561d9b, alternating with `baseline`, gave 442,000 to 570,000 ops/s at p99 10 ms against 97,000 to 121,000, and
+1,089,000 to 1,257,000 saturated ([peers.md](peers.md#second-comparison)). That is below the sweeps' best runs. The build also
+has the compiler options of [failover.md](failover.md), whose cost on this workload was not measured. `capacity-single` rose from
+135,000 to 293,000 at the limit; its saturated rate did not rise, so the lookup cache shows no gain end to end.
+
+Saturated, an operation costs 7.9 to 8.9 µs of server CPU, against 11.7 in the first round and a roofline of about 4. A profile
+under heavy load, taken before the compact results and the lookup cache:
+
+| Part | Share of the nodes' CPU |
+|---|---|
+| Event loops | 82% |
+| - Executing writes on three replicas | 19% |
+| - Answering confirmed reads | 12% |
+| - The end of an iteration: Prepare, WAL submission, socket writes | 17% |
+| WAL thread | 6% |
+| Compiler | 4% |
+| Checkpoints | 3% |
+| Garbage collector | 3% |
+
+The largest single frames are wake-ups in the kernel (8%), array copies (4%) and the tree search (4%); no other exceeds 1.3%.
+Allocation is as flat, and most of it is protobuf's messages and builders, so it was left alone. The three loops of a node were
+about 85% busy, so even the saturated rate is below the target of 1,450,000. At the latency limit the median is already 2.5 to
+3 ms, with a tail that is equal for reads and writes. It is therefore not the disk; that the other threads preempt the loops on
+4 cores is a guess.
+
+Not built: executing reads and puts from their bytes, without protobuf objects; connections on the loop of their group, which
+would remove two hand-overs from two thirds of the requests; reads of one namespace on several loops, since one loop limits
+`capacity-single`.

@@ -5,7 +5,7 @@
 **Method.** One otherwise idle 32-core VM ran `baseline` (42d2e6b) and then six benchmarks of 8567b0f, three times over.
 Each was `bin/viewstamp-test bench WORKLOAD --system SYSTEM --duration 2s --warm-up 15s`. The host had other tenants: the
 VM's CPUs waited 34 s during the first baseline run of 56 s, 5 s during each of the others, and 31 to 35 s during each
-round of 8567b0f (about 325 s). [docs/performance.md](../docs/performance.md) has the resulting figures.
+round of 8567b0f (about 325 s). The [second comparison](#second-comparison) replaced these figures in the docs.
 
 ## Against the baseline
 
@@ -102,4 +102,43 @@ capacity etcd-sharded rc=0 50s cap=10788 sat=65959 core=5497 srv=9.514 gen=1.905
 capacity viewstamp-etcd rc=0 52s cap=68615 sat=362099 core=30175 srv=9.419 gen=5.359 vc=0 viol=0 n=6819637 S:11.4/7.4/e0 199377:31.5/33 99793:20.7/18.4 49839:4.46/4.72 74113:13/12.2 62014:9.66/9.67 68615:9.82/9.02 71601:11.4/10.3 70164:16/13.5
 capacity-single viewstamp rc=0 65s cap=264416 sat=640375 core=53365 srv=3.1 gen=4.225 vc=0 viol=0 n=14920882 S:3.0/3.0/e0 352098:29.9/32.8 175951:3.78/4.18 264416:7.1/8.13 308397:26/26.8 286728:23.7/25.6 275111:15.1/11.3
 capacity-single zookeeper rc=1 53s cap=55543 sat=52126 core=4344 srv=8.029 gen=9.119 vc=0 viol=9 n=1755581 S:8.4/6.5/e0 28557:5.08/5.39 43074:5.82/5.99 50015:9.42/9.22 53790:5.02/5.22 55543:6.69/7.3
+```
+
+## Second comparison
+
+The same method at 9561d9b, with the [majority search](capacity.md#the-search), which was also copied into `baseline`, and with
+ZooKeeper read through its followers. A JVM touched 100 GB of the VM's memory first. The VM's CPUs waited 12, 2 and 3 s during
+the baseline runs of about 90 s, and 192, 33 and 26 s during the rounds of about 490 s. No step had an error, and no run a view
+change or a violation. [docs/performance.md](../docs/performance.md) has the medians.
+
+Against `baseline`, the rate at p99 10 ms was 4.3, 3.8 and 5.9 times as high. The saturated rate was 1.01, 1.10 and 1.16 times
+as high, but the ranges overlap, so that gain is not established.
+
+`cap` and `sat` are each followed by server and generator cores. Each rate follows in thousands of ops/s, with the p99 of its
+steps in ms, the higher of reads and writes.
+
+```
+capacity baseline cap=120725 9.3/4.8 sat=1146820 11.0/7.8 574:31,35 286:22,17 143:11,8.5,20 71.8:7.5,4.7 107:14,9.1,9.9 126:17,20 116:9.8,4.6 121:7.2,6.6
+capacity viewstamp cap=524792 9.4/8.1 sat=1157835 10.0/8.1 579:7.9,14,10.8 289:5.1,6.9 435:16,7.2,6.3 506:7.7,8.1 543:11,10.6 525:7.3,6.8
+capacity zookeeper cap=58319 7.9/8.4 sat=31607 6.5/5.0 15.9:2.5,2.5 23.5:2.5,2.6 35.6:3.2,4.7 53.4:13,9.1,8.7 80:628,441 66.6:47,10.1 59.9:8.3,12,12 56.5:5.9,5.7 58.3:7.5,6.5
+capacity etcd-sharded cap=8553 9.7/1.8 sat=57688 11.6/5.1 28.8:50,39 14.4:15,14 7.09:6.5,6.2 10.8:12,13 9.03:8.7,10.2,11 8.12:8.3,8.8 8.55:10.7,8.5,9.4
+capacity-single viewstamp cap=292597 3.3/4.8 sat=550857 2.8/4.1 275:7.8,7.7 413:37,87 344:22,85 310:30,53 293:12,10.0,8.8 301:31,51
+capacity-single zookeeper cap=45442 6.9/8.3 sat=32426 7.1/4.6 16.2:3.1,2.9 24.3:6.8,4.5 36.6:5.7,4.8 55:12,10.0 45.4:9.0,9.9 50.2:31,51 48.1:74,103
+capacity viewstamp-etcd cap=54601 9.3/5.1 sat=242460 10.8/7.2 121:40,33 60.5:18,10.5 30.3:3.9,6.7 45.4:7.4,6.6 53:10.0,9.6,9.0 56.8:21,7.7,10.7 54.6:29,8.3,8.2
+
+capacity baseline cap=115688 9.2/4.6 sat=990188 10.3/7.6 495:36,36 248:26,25 124:16,8.3,15 61.6:5.6,2.7 93:13,5.1,6.3 109:16,4.0,4.3 116:15,8.9,8.2 120:19,16
+capacity viewstamp cap=442356 9.1/8.0 sat=1089246 9.7/8.5 545:11.0,10.8 272:5.2,4.5 408:6.2,7.6 476:23,12 442:8.4,7.3 459:12,10.4
+capacity zookeeper cap=52142 7.6/7.8 sat=52758 8.2/7.2 26.5:3.1,3.1 39.6:5.3,3.6 59.1:28,14 49.4:8.0,7.2 54.6:22,12 52.1:11,6.2,5.4
+capacity etcd-sharded cap=8998 9.5/1.8 sat=52399 11.6/5.1 26.3:63,50 13.1:18,15 6.56:6.0,5.7 9.88:9.8,10.8,10.5 8.11:9.6,11,8.8 9:8.3,9.3 9.37:10.6,12
+capacity-single viewstamp cap=309539 3.4/4.9 sat=496523 2.9/3.7 248:8.4,8.5 372:12,29 310:9.1,9.2 342:11.0,19 325:12,10.9
+capacity-single zookeeper cap=61712 8.0/9.2 sat=30829 6.9/4.7 15.5:2.7,4.0 23.2:2.9,4.3 34.8:3.3,3.6 52.2:7.2,12,7.5 77.9:107,47 64.9:26,17 58.3:23,9.3,7.5 61.7:8.0,9.0
+capacity viewstamp-etcd cap=70131 9.9/6.1 sat=280053 10.9/7.6 140:19,21 70.1:9.6,8.9 105:16,13 87:13,12 78.6:39,16 74.4:10.7,9.7,14 72:12,10.3
+
+capacity baseline cap=96828 8.9/4.3 sat=1079606 10.9/7.9 540:33,33 270:22,24 135:8.6,18,16 67.5:6.1,3.5 101:5.0,11,14 84.6:5.0,4.9 92.8:5.0,4.3 96.8:25,4.3,3.6
+capacity viewstamp cap=569653 9.4/8.4 sat=1257075 9.9/8.6 628:13,12 314:5.0,6.6 471:8.5,6.8 551:8.6,8.4 590:9.1,16,12 570:9.8,8.1
+capacity zookeeper cap=54509 7.6/8.1 sat=91419 9.3/10.1 45.8:4.3,4.7 68.3:83,116 57.2:14,18 51.4:8.5,15,7.2 54.5:5.1,5.9
+capacity etcd-sharded cap=9925 9.5/1.9 sat=52940 11.4/5.0 26.5:39,40 13.2:13,16 6.69:6.4,7.9 9.92:9.2,8.1 11.6:13,12 10.7:13,12 10.4:10.5,10.2
+capacity-single viewstamp cap=293144 3.3/4.8 sat=536927 3.0/3.9 268:7.5,6.2 402:43,33 336:10.4,13 302:10.1,12 286:8.5,8.0 293:9.9,10.1,7.9
+capacity-single zookeeper cap=50103 7.6/8.3 sat=28774 6.8/4.5 14.4:3.3,2.6 21.4:3.5,3.0 32.5:9.6,3.4 48.6:8.4,6.2 72.8:13,14 60.8:26,16 54.7:25,28 51.6:12,9.9,22 50.1:5.9,5.3
+capacity viewstamp-etcd cap=77507 9.9/6.3 sat=283144 10.9/7.7 141:18,24 70.4:10.6,7.3,8.0 106:12,13 88.5:10.6,10.1 80:9.4,25,11 75.2:12,7.9,7.5 77.5:7.9,7.0
 ```
