@@ -161,15 +161,16 @@ final class Scheduler {
     }
 
     /**
-     * Shards are distributed over namespaces like operations, so any leader keeps that distribution. The writes of a
-     * rescaled namespace must stay in it.
+     * Shards are distributed over namespaces like operations, so any leader keeps that distribution. No write may
+     * move into or out of a rescaled namespace.
      */
     private @Nullable Candidate chooseLeader(NamespacePlan namespace) {
-        List<Candidate> leaders = namespace.name().equals(rescaledNamespace)
-                ? context.leaders.stream()
-                        .filter(leader -> leader.getNamespace().equals(rescaledNamespace))
-                        .toList()
-                : context.leaders;
+        boolean rescaled = namespace.name().equals(rescaledNamespace);
+        List<Candidate> leaders = rescaledNamespace.isEmpty()
+                ? context.leaders
+                : context.leaders.stream()
+                        .filter(leader -> leader.getNamespace().equals(rescaledNamespace) == rescaled)
+                        .toList();
         return namespace.shardCount() == 0 || leaders.isEmpty()
                 ? null
                 : leaders.get(context.random.nextInt(leaders.size()));

@@ -156,6 +156,9 @@ final class Overload implements Scenario {
         run.evaluateAfterLoad(() -> {
             WindowStatistics hotWindow = window.measure(run, hot::equals);
             reportOverload(run, "hot", hotWindow);
+            run.checks.checkTiming(
+                    hotWindow.getOfferedOpsPerSecond() >= OVERLOAD_FACTOR * peakRate,
+                    hot + " was offered less than " + OVERLOAD_FACTOR + " times the peak");
             run.checks.checkTiming(hotWindow.getAchievedOpsPerSecond() > 0, hot + " served no operation");
             checkSuccess(run, "beside_hot", window.measure(run, namespace -> !namespace.equals(hot)));
         });
