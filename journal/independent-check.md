@@ -63,10 +63,13 @@ The election and shard checks have been shown to fail only on constructed record
 - The JUnit run was meant to take under a minute. It took 63 s on all cores and 156 s pinned to two, both with a load
   average above 200. It has not been timed on an idle machine.
 
-## After the last product change
+## Repeated runs
 
 At f1c01fd, seeds 6 to 15 ran with `--duration 130`, each on its own 4-core VM and in a process session of its own. All ten
 passed all 33 checks, the seeds 6 and 7 that a SIGHUP had ended included.
+
+At 145c306, seeds 9101 to 9110 ran with `--duration 130s`, each on its own 8-core VM. All ten passed all 33 checks, with 571
+faults, 4,867,223 cases of `durability` and 7,552,057 of `real-time-order`.
 
 ## Second reading of the changes after 2dbb151
 
@@ -75,6 +78,7 @@ passed all 33 checks, the seeds 6 and 7 that a SIGHUP had ended included.
 | Change | Verdict |
 |---|---|
 | `overload` probes for its peak up to the overload | Stricter. The peak can only rise, and the load and the required goodput follow it. The load factor is a new check. |
+| `overload` keeps fenced writes in or out of the hot namespace | The same limits, and a new check of the hot namespace's load. The neighbours' load is lighter than before, when it included some of the hot namespace's writes, and is now the stated quarter of the peak. |
 | A scenario waits for gossip of its namespaces before it arranges them | As strict. The wait precedes the load and the faults, fails after 2 minutes, and replaces no check. |
 | Each test process has its own session; warmed-up nodes use C2 | The same checks and limits, in an easier environment, so times do not compare with those of earlier runs. Accepted, because a deployed node has both, and a node that starts under load still has C1 only. `random-faults` uses C1 as before. |
 | `split-heal` runs the old disk first, and counts its disk faults | As strict as at first: at full size, a side without an old and an empty disk fails the run. |
@@ -83,4 +87,4 @@ passed all 33 checks, the seeds 6 and 7 that a SIGHUP had ended included.
 The product's changes were read for wrong answers and lost data: records that are overwritten in place against
 snapshots, imports, watches and cached results; reused chunks against open snapshots and a rebuilt replica; the lookup
 cache; the shared index of past revisions; batched watch events; held probes; and the order of parked writes. The reading
-found none. Two losses of availability were found by tests, and are in [simulator.md](simulator.md).
+found none. The losses of availability that tests found are in [simulator.md](simulator.md).

@@ -7,6 +7,7 @@ Each seed ran on its own 8-core VM with `--duration 3m`.
 | 3c32644 | 701-720 | | | 18 passed. Seed 708 did not start and seed 705 did not finish in time: the fault proxy could not bind its ports, because those VMs' ephemeral range begins at 16,384 and the port allocator assumed 32,768. It now reads the range. |
 | f1c01fd | 801-820 | 3,505 | 6,594,456 | All 20 passed: no violation, and every group served after each round without an operator. |
 | f1c01fd | 876 and 877, `--etcd-api --duration 2m` | 233 | 531,855 | Both passed. |
+| 145c306 | 9001-9020; the even ones with `--two-losses`, the first two with `--etcd-api` | 3,693 | 6,651,157 | All 20 passed. The longest recovery after a round took 13.0 s. |
 
 With `--two-losses`, seeds 1 to 11 passed, two or three at a time on one VM: 2,083 faults and 3,639,960 checked operations.
 163 of the faults destroyed the state of two nodes at once. Reconfigurations run during the faults, so the pair is safe only

@@ -113,3 +113,31 @@ Of 160 runs, 74 fail without that timer and none with it.
 | The operator runs `node resume` | As strict. It happens only after the new return of a lost node, and must itself succeed. |
 | The test of shrinking a group drops packets instead of pausing | Stricter: it fails with the `Primary` of 2dbb151. |
 | `StorageWorkload` stores empty node records instead of deleting them | As strict. It draws the same numbers and compares the same records. The deletion is gone from the product, and no caller at 2dbb151 passed a null value, so no released WAL contains one. |
+
+## Runs with a faulty minority
+
+| Code | Seeds | Failures, all for lack of progress |
+|---|---|---|
+| 9561d9b with the timer of idle loops | 120,000 | 66002699 |
+| b590ca8 with the fix of the pacer | 220,000 | 75122738, 75523278, 75930359, 76427082 |
+| 145c306 | 1,860,000 others, on 60 machines; about 10,000 simulated hours | 127533255 |
+
+No run violated safety. At 145c306 all 28 protocol events occurred, `GROUP_RECOVERY_FETCHED_EPOCH_START` least often (301).
+Two of five members were faulty 468,728 times, refusal after more than f losses was checked 372,128 times, and 167 runs
+skipped progress checks after a reconfiguration.
+
+- **66002699 (product).** One client could not write to one namespace for 40 s, while its connection sent batches. The code
+  had two defects that explain the trace. Each renewal restarted the batch interval, so a namespace without a session
+  could miss every batch. The time after `CLIENT_EVICTED` or `OUT_OF_ORDER` counted as silence, which prolonged the pacing.
+  Three cases of `CongestionTest` fail without the fix, 915eeee.
+- **The four of the second row (check).** A node with a full disk syncs entries until it has to extend a file. It took part in a
+  reconfiguration more than 100 ms after the injection, and failed afterwards. Its fault now starts at its first failed
+  write, so the 100 ms count from then, and until then it does not count as faulty. The final reads can be skipped for the
+  same reason. This change followed the failures, and **has had no second reader**.
+- **127533255 (open).** 133 ms after the faults, a group of five replaced a healthy member with a learner. The primary's disk was
+  stalled and one backup was paused, both still undetected, and the learner was cut off from the two healthy backups but not
+  from the primary. The three that were left could not change the view, and the group served nothing while the faults
+  lasted. The no-op before a reconfiguration proves only the links to the primary. Neither the product nor the check was changed.
+
+**Open.** In 75122738 a group shrank from five members to three, one of which had been unreachable for 0.6 s. That left no
+margin, and the next failure stopped the group.
