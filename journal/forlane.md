@@ -111,3 +111,15 @@ affinity every 8 s. Each cell is **one** window of 4.5 s. Builds ran beside all 
 The floor, with every loop fully batched, is about 21 cores, 9 of them in the kernel, and the branch-pruning options of `failover.md`
 add about 3. A p99 of 5 ms needs unpaced loops with a core free at each wake-up; unpaced, they alone took 15 cores and waited for 30. So this
 machine cannot meet the target with this design. `read-rounds.md` has the one alternative that changed the p50, leases.
+
+### Old against new, alternately
+
+`bench forlane --duration 15s` on an otherwise idle 32-core VM. All six runs held the full rate without a failed operation, a view change
+or a violation. The host delayed the first run's cores by 84 s. The difference includes the change of the test set-up.
+
+| | 2dbb151 | 7cd8c6c |
+|---|---|---|
+| Read p50 (ms) | 163, 94, 98 | 10.3, 10.7, 9.4 |
+| Read p99 (ms) | 877, 425, 411 | 32, 33, 34 |
+| Write p99 (ms) | 899, 448, 433 | 42, 43, 45 |
+| Node cores | 19.8, 20.3, 20.2 | 17.5, 18.0, 18.3 |

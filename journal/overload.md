@@ -122,3 +122,22 @@ what the clients send before the first sign of congestion. A small initial windo
 burst on a healthy cluster; it was not tried. A connection for renewals alone would double the connections, and does not
 help where the queue is shared. The cost of the choice: where every round trip exceeds 500 ms, a client has only one or
 two reads and as many writes in flight per namespace.
+
+## The generator overloaded the neighbours
+
+Full-size runs on 32 cores. None had a history violation, a view change, an expired session or an RSS above 684 MB.
+
+| Commit, seed | Peak ops/s | Goodput at 3.2-3.45x, of the peak | Success beside the hot namespace | Result |
+|---|---|---|---|---|
+| a33c6fe, 401 | 333,000 | 0.82 | 85.1% | Failed |
+| 644796f, 401 | 297,000 | 0.79 | 79.5% | Failed both limits |
+| 09df24e, 401 | 225,000 | 1.03 | 100%, p99 136 ms | Passed |
+| ad12619, 402 | 316,000 | 0.90 | 100%, p99 91 ms | Passed |
+| ad12619, 403 | 324,000 | 1.09 | 100%, p99 115 ms | Passed |
+
+A breakdown by node showed the neighbours being offered 69,000 writes/s instead of about 20,000. The generator sent each fenced write
+through any leader, so a fifth of the hot namespace's writes went to the others. They now stay in it. A second reader found the test as strict
+for its requirement, with a lighter load on the neighbours, and asked for the check of the hot load that it now has.
+
+That change does not touch the first phase. The passing runs also have 915eeee, which stops the client's batching from starving a
+namespace. Whether it explains the 0.79 is not established: the ratio varies by more than its margin.

@@ -19,6 +19,8 @@ Each row is **one** full-size run. The rows marked * restarted one node by hand 
 The seeds differ in what else the node hosts, so the last row shows no gain. In the one before, the large namespace finished 3 s after
 the small ones; in the last, 1 s after, beside a second large one. The group's p99 during the recovery was 1.5-1.7 times its baseline.
 
+All rows but the first ran with starved proxies (`scenarios.md`), through which the transfers pass. No run has followed that fix.
+
 ## Profile
 
 The limit is CPU. A wiped node's threads ran for 4.4 s and waited 1.4 times as long for a core, because they share one process's weight.

@@ -36,14 +36,23 @@ The three seeds per scenario at full size are still to be run.
 
 ### At full size on an idle machine
 
-`forlane` saturates this machine (`forlane.md`), and every run missed a time limit or changed an unrelated view. None had a history violation.
+`forlane` saturates this machine (`forlane.md`). No run had a history violation. Builds at idle priority ran beside some of the later ones.
+`failover.md` and `recovery-time.md` have further runs of their scenarios.
 
 | Commit | Scenario, seed | Result |
 |---|---|---|
 | fcc98fd | `split-heal`, 201 | **Failed**: agreement and the end of stale replicas took 3,193 ms, and all nodes were alive after 3,502 ms, against 3,000. All other checks passed: 183 groups reconfigured, 20 of them twice and 38 on the small side, with two old and two empty disks. 36.0 million operations, no expired session. The read p50 of the whole run was 2.6 s, and 46 watches ended with a compaction error. |
 | fcc98fd | `recovery-under-load`, 202 | **Failed**: normal 6,458 ms (reboot) and 7,921 ms (wipe) after the launch of the process, against 5,000. No other check had failed, and 53.5 million operations had no violation, when the run was ended before it printed its figures. |
+| 6dd82c5 | `rebalance`, 303 | **Failed**: 122 of 57 million operations ended with UNAVAILABLE; the cause is unknown. Balanced 54 s after the growth and 12 s after the drain, with 20-21 replicas per node; the rolling restart took 283 s. No expired session; 701 watches ended with an error. |
+| 6dd82c5 | `catalog-down`, 305 | Passed. 29 namespaces were repaired in 23 s. |
+| 6dd82c5 | `split-heal`, 304 | **Failed**: agreement after 9.1 s, all nodes alive after 85 s, and half the load not served. |
+| 09df24e | `split-heal`, 304 | **Failed**: all nodes were alive after 3,063 ms. Agreement and the end of stale replicas took 2,683 ms; 189 groups reconfigured. |
 
-`rebalance`, `catalog-down` and `node-faults` have not run at full size.
+`node-faults` has not run at full size.
+
+Between the two `split-heal` runs, the proxies got CPU shares of their own. When nodes and generators moved to one scheduling group each,
+the proxies had stayed in the scenario's, so all peer traffic had the share of one node; their 12 loops ran for 2 cores and waited for 8-10.
+Each is now a process with its own group. A second reader found no fault, limit or check changed.
 
 ## What failed
 
