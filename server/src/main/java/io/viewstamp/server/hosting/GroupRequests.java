@@ -35,8 +35,6 @@ final class GroupRequests {
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
 
-    private record ParkedRequest(Request request, int weight, GroupCaller caller, long parkedNanos) {}
-
     private final class RequestQueue {
         private final ArrayDeque<ParkedRequest> parkedRequests = new ArrayDeque<>(0);
         private long iterationNumber;
@@ -53,9 +51,9 @@ final class GroupRequests {
         void drain() {
             while (!parkedRequests.isEmpty() && checkQuantum()) {
                 ParkedRequest parked = parkedRequests.remove();
-                boolean mayPark = replicaLoop.getLoop().getNanoTime() - parked.parkedNanos < maxParkNanos;
-                if (parked.caller.isOpen(parked.request.getId())
-                        && !tryDispatchWithinQuantum(parked.request, parked.weight, parked.caller, mayPark)) {
+                boolean mayPark = replicaLoop.getLoop().getNanoTime() - parked.parkedNanos() < maxParkNanos;
+                if (parked.isOpen()
+                        && !tryDispatchWithinQuantum(parked.request(), parked.weight(), parked.caller(), mayPark)) {
                     parkedRequests.addFirst(parked);
                     return;
                 }
@@ -196,8 +194,8 @@ final class GroupRequests {
     void resume() {
         awaitingPrimary = awaitingPrimary && group.isBetweenPrimaries();
         while (heldProbes.hasDueProbe(replicaLoop.getLoop().getNanoTime())) {
-            HeldProbes.Probe probe = heldProbes.removeOldest();
-            if (probe.caller().isOpen(probe.request().getId())) {
+            ParkedRequest probe = heldProbes.removeOldest();
+            if (probe.isOpen()) {
                 reads.add(probe.request(), probe.weight(), probe.caller());
             }
         }

@@ -15,31 +15,29 @@ final class HeldProbes {
     /** With the time that a request may be parked afterwards, this stays below the client's probe timeout. */
     private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    record Probe(Request request, int weight, GroupCaller caller, long heldNanos) {}
-
     private final HostedGroup group;
-    private final ArrayDeque<Probe> probes = new ArrayDeque<>(0);
+    private final ArrayDeque<ParkedRequest> probes = new ArrayDeque<>(0);
 
     HeldProbes(HostedGroup group) {
         this.group = group;
     }
 
-    /** Returns false if the request is not one to hold. */
+    /** Holds the locate_primary {@code request} if it names the current view; otherwise returns false. */
     boolean tryHold(Request request, int weight, GroupCaller caller, long nowNanos) {
-        return request.hasLocatePrimary()
-                && request.hasKnownView()
+        return request.hasKnownView()
                 && isCurrent(request.getKnownView())
-                && probes.add(new Probe(request, weight, caller, nowNanos));
+                && probes.add(new ParkedRequest(request, weight, caller, nowNanos));
     }
 
-    /** Returns true if the oldest probe has news or has waited long enough. */
+    /** Returns true if the oldest probe's view is no longer current, or it has been held for the maximum time. */
     boolean hasDueProbe(long nowNanos) {
-        Probe oldest = probes.peek();
+        ParkedRequest oldest = probes.peek();
         return oldest != null
-                && (nowNanos - oldest.heldNanos >= MAX_HOLD_NANOS || !isCurrent(oldest.request.getKnownView()));
+                && (nowNanos - oldest.parkedNanos() >= MAX_HOLD_NANOS
+                        || !isCurrent(oldest.request().getKnownView()));
     }
 
-    Probe removeOldest() {
+    ParkedRequest removeOldest() {
         return probes.remove();
     }
 
