@@ -246,7 +246,6 @@ public final class NamespaceChannel {
     }
 
     void close(boolean unregister) {
-
         NodeConnection primary = locator.getPrimary();
         if (unregister && writes.isRegisteredAndIdle() && primary != null && primary.isReady()) {
             primary.sendRequest(

@@ -185,7 +185,7 @@ final class PrimaryLocator {
         probes.removeIf(probe -> probe.connection == connection);
         if (connection == primary) {
             lastProblem = failure.getMessage();
-            // A timeout is more of the same silence, and no reason to search faster.
+            // A timeout only confirms the silence, so the search keeps its round delay.
             if (searchCausedBySilence && !connection.hasTimedOut()) {
                 endSearch();
             }
@@ -199,9 +199,9 @@ final class PrimaryLocator {
             return;
         }
         if (searchStartNanos == NEVER && nowNanos >= getNextTimerNanos(nowNanos)) {
-            startSearch(nowNanos);
+            // Set first, because the delay that startSearch gives the look-up depends on it.
             searchCausedBySilence = true;
-            delayResolve(LONG_SEARCH_NANOS / 2, nowNanos);
+            startSearch(nowNanos);
         }
         if (searchStartNanos != NEVER && nowNanos >= nextRoundNanos) {
             runSearchRound(nowNanos);
