@@ -15,7 +15,7 @@ not wait for the client. The simulator has to run the same code.
   dead or paused node is known not to have been applied.
 - **Writes use go-back-N.** After a rejection the pipeline waits for all answers and then resends in order. If it resent
   at once, each new write would follow a rejected one and be sent twice, for as long as the load lasts.
-- **A silent primary keeps its requests.** After 100 ms the client asks the next member, and 300 ms later all others, with
+- **A silent primary keeps its requests.** After 250 ms (100 until `scale.md`) the client asks the next member, and 750 ms later all others, with
   one open probe each and about 60 ms between rounds. After a slow answer the threshold is 1.5 times the peak delay, from
   250 ms to 2 s, until no answer has taken a quarter of it for 10 s; the rounds slow down with it. With a fixed 250 ms and probes
   to all members, an overloaded cluster got worse (`baseline.md`, `forlane.md`). The cost: a pause soon after a long delay is
@@ -24,6 +24,9 @@ not wait for the client. The simulator has to run the same code.
   then hide the serving primary forever. After 1 s of searching, a member that names itself primary is accepted.
 - **A slow watcher is handled like a failover:** cancel at 4 MiB, reopen by revision. Not reading the socket would also
   stall the renewals on that connection.
+- **The client does not reassemble a revision.** dcaa7d3 removed that code and `revisionThatAFailoverSplitsIsDeliveredOnce`.
+  A second reader accepted this: the test scripted responses that no node has ever sent, and the state machine's `WatchTest`
+  checks that the size limits of a catch-up and of a live response end at a revision.
 
 ## Measurements
 

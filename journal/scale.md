@@ -74,6 +74,18 @@ connections. These two were measured only together, on 15 nodes with 100,000 ses
 All reached the full rate. 80 ms was not kept, because two collector pauses of a healthy node would then delay calls by hundreds of
 milliseconds; that cost was not measured.
 
+### The tests that changed with the client
+
+A second reader compared each with its earlier form, and found five less strict.
+
+| Test | Verdict |
+|---|---|
+| `RoutingTest.silentPrimaryIsReplacedSoonAfterTheViewChange` | **Less strict:** it allowed 7 probes in 51 ms, where it had allowed 7 in 201 ms. It now allows 2. The 63 ms in place of 60 stay, as a round is a quarter of the silence timeout; `CongestionTest` allows no delay after a held probe. |
+| `RoutingTest.slowPrimaryCausesProbesOnlyUntilItsDelayIsKnown` | **Less strict:** the slow answer took twice as long, but the wait without probes after it did not, and the third member was checked 650 ms before its first probe. The wait is 4/3 of the answer's again, and the check is 1 ms before the probe is due. |
+| `RoutingTest.silenceTimeoutStaysRaisedWhileAnswersAreSlow`, `failureOfANodeIsRememberedForOtherNamespaces` | As strict: each delay is on the same side of the new timeout as before. |
+| `ElectionTest.retriedRenewalCountsFromItsFirstSend`, `grantAfterTheDeadlineWaitsForARenewal` | **Less strict:** the checks of the leadership were unchanged, but any number of requests on replaced connections was discarded unchecked. Both now list them. |
+| `ShardSetTest.shardLostAtTheDeadlineReturnsOnlyWithANewToken` | **Less strict** in the same way, and it allowed the resignation 1 s more, which the client does not need. It is due at the deadline again. |
+
 ## What remains on 60 nodes
 
 | 400,000 sessions, one client per worker, in steps from 290,000 to 1,450,000 ops/s | Goodput at the last rate | Expired sessions | New connections/s, at most | View numbers |

@@ -7,6 +7,7 @@ import static io.viewstamp.protocol.Command.BodyCase.CAMPAIGN;
 import static io.viewstamp.protocol.Command.BodyCase.RESIGN;
 import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
 import static io.viewstamp.protocol.Request.BodyCase.WATCH_GRANTS;
+import static io.viewstamp.protocol.Request.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -124,7 +125,7 @@ class ElectionTest extends ScriptedTest {
         Leadership leadership = winElection();
         cluster.renewsSessions = false;
         loop.advanceMillis(5000);
-        a.discardAbandonedRequests();
+        assertThat(a.takeAbandonedRequests()).containsExactly(RENEW_SESSIONS);
         a.take(RENEW_SESSIONS);
         failOverToB();
         b.take(RENEW_SESSIONS).respond(createRenewal(9000));
@@ -167,7 +168,9 @@ class ElectionTest extends ScriptedTest {
         CompletableFuture<Leadership> campaign = startFirstCampaign();
         cluster.renewsSessions = false;
         loop.advanceMillis(9500);
-        a.discardAbandonedRequests();
+        // Two renewal timeouts have each replaced the connection.
+        assertThat(a.takeAbandonedRequests())
+                .containsExactly(WRITE, RENEW_SESSIONS, RENEW_SESSIONS, WRITE, WATCH_GRANTS);
         a.takeCommand(CAMPAIGN).respond(createResult(10, SESSION_ID, 10));
         assertThat(campaign).isNotDone();
         a.takeAll(RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));

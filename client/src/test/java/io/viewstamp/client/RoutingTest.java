@@ -65,7 +65,7 @@ class RoutingTest extends ScriptedTest {
         loop.advanceMillis(249);
         assertThat(b.probeCount).isZero();
         loop.advanceMillis(51);
-        assertThat(b.probeCount).isBetween(1, 7);
+        assertThat(b.probeCount).isBetween(1, 2);
         cluster.route = createRoute(1, 1);
         loop.advanceMillis(63);
         answerRead(b);
@@ -79,15 +79,16 @@ class RoutingTest extends ScriptedTest {
         Exchange exchange = a.take(RANGE);
         loop.advanceMillis(350);
         assertThat(b.probeCount).isPositive();
+        loop.advanceMillis(649);
         assertThat(c.probeCount).isZero();
-        loop.advanceMillis(850);
+        loop.advanceMillis(201);
         assertThat(c.probeCount).isPositive();
         exchange.respond(createRange(1, false));
         assertThat(getValue(slowRead)).isEmpty();
 
         int probeCount = b.probeCount + c.probeCount;
         startRead();
-        loop.advanceMillis(800);
+        loop.advanceMillis(1600);
         answerRead(a);
         assertThat(b.probeCount + c.probeCount).isEqualTo(probeCount);
     }

@@ -166,9 +166,15 @@ final class ScriptedCluster implements Transport {
             loop.runDueTasks();
         }
 
-        /** Forgets the requests that cannot be answered, because the client has replaced their connection. */
-        void discardAbandonedRequests() {
-            inbox.removeIf(exchange -> !links.contains(exchange.link()));
+        /** Removes the requests whose connection the client has replaced, and returns their types. */
+        List<Request.BodyCase> takeAbandonedRequests() {
+            List<Exchange> abandoned = inbox.stream()
+                    .filter(exchange -> !links.contains(exchange.link()))
+                    .toList();
+            inbox.removeAll(abandoned);
+            return abandoned.stream()
+                    .map(exchange -> exchange.request().getBodyCase())
+                    .toList();
         }
 
         List<Exchange> takeAll(Request.BodyCase body) {

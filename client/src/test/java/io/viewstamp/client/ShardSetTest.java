@@ -99,9 +99,12 @@ class ShardSetTest extends ScriptedTest implements ShardListener {
         cluster.renewsSessions = false;
         loop.advanceMillis(8100);
         assertThat(calls).containsExactly("acquired 2 10", "released 2");
-        // The unanswered renewals have made the client send in batches.
-        loop.advanceMillis(1000);
-        a.discardAbandonedRequests();
+        // Two renewal timeouts have each replaced the connection.
+        assertThat(a.takeAbandonedRequests())
+                .containsExactly(
+                        Request.BodyCase.RENEW_SESSIONS,
+                        Request.BodyCase.RENEW_SESSIONS,
+                        Request.BodyCase.WATCH_GRANTS);
         a.takeCommand(RESIGN).respondWithRevision(11);
         a.take(Request.BodyCase.WATCH_GRANTS).respond(createGrant("s/2", 11, false));
         assertThat(calls).containsExactly("acquired 2 10", "released 2");
