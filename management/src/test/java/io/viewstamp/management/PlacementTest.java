@@ -136,6 +136,58 @@ class PlacementTest {
     }
 
     @Test
+    void groupDoesNotShrinkToAnUnreachableMember() {
+        TestCluster cluster = TestCluster.create(11, 5, 1);
+        OracleProtocol.Group group = cluster.protocol.groups.get(1L);
+        Manager manager = cluster.nodes.get(group.primary).manager;
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5));
+        List<String> target = group.descriptor.members().subList(0, 3);
+        TestNode unreachable = cluster.nodes.get(target.getLast());
+        unreachable.kill();
+        cluster.runFor(ofMillis(600));
+        manager.setTargetMembers(1, target);
+        cluster.runFor(ofSeconds(3));
+        assertThat(group.descriptor.members()).hasSize(5);
+
+        unreachable.start();
+        cluster.runUntil(ofSeconds(10), () -> group.descriptor.members().equals(target));
+    }
+
+    @Test
+    void moveReplacesAFailedMemberFirstEvenIfAnotherStepHasStarted() {
+        TestCluster cluster = TestCluster.create(12, 5, 1);
+        OracleProtocol.Group group = cluster.protocol.groups.get(1L);
+        List<String> members = group.descriptor.members();
+        List<String> target = listOtherNodes(cluster);
+        target.add(group.primary);
+        cluster.nodes.get(group.primary).manager.setTargetMembers(1, target);
+        cluster.runUntil(ofSeconds(2), () -> !group.learnerStartNanos.isEmpty());
+        cluster.nodes.get(members.get(2)).kill();
+
+        cluster.runUntil(ofSeconds(8), () -> group.descriptor.epoch() > 0);
+        assertThat(group.descriptor.members()).contains(members.get(1)).doesNotContain(members.get(2));
+        cluster.runUntil(ofSeconds(8), () -> group.descriptor.members().containsAll(target));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DRAINING", "REMOVED"})
+    void runningMemberLeavesAfterADeadOneIsReplaced(NodeIntent intent) {
+        TestCluster cluster = TestCluster.create(13, 7, 1);
+        OracleProtocol.Group group = cluster.protocol.groups.get(1L);
+        Manager manager = cluster.nodes.get(group.primary).manager;
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5));
+        String running = group.descriptor.members().get(1);
+        String dead = group.descriptor.members().get(2);
+        cluster.nodes.get(dead).kill();
+        cluster.runFor(ofSeconds(1));
+        manager.setNodeIntent(running, intent);
+
+        cluster.runUntil(ofSeconds(25), () -> group.descriptor.epoch() > 1);
+        assertThat(group.descriptor.members()).contains(running).doesNotContain(dead);
+        cluster.runUntil(ofSeconds(8), () -> !group.descriptor.members().contains(running));
+    }
+
+    @Test
     void largeGroupsAreSpread() {
         TestCluster cluster = TestCluster.create(7, 12, 40);
         cluster.getNode(0)

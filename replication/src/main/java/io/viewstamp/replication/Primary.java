@@ -128,6 +128,10 @@ final class Primary implements Role {
             serving = true;
             context.host.onServingChanged(true);
         }
+        checkBarrier();
+    }
+
+    private void checkBarrier() {
         if (reconfiguration != null && reconfiguration.barrierOpNumber != 0) {
             proposeIfReady(reconfiguration);
         }
@@ -160,6 +164,7 @@ final class Primary implements Role {
         if (reconfiguration != null && reconfiguration.isExpired()) {
             reconfiguration = null;
         }
+        checkBarrier();
         if (responsiveCount < context.getQuorumSize()) {
             context.host.onEvent(ProtocolEvent.PRIMARY_STEPPED_DOWN);
             context.transitions.startViewChange(context.metadata.view + 1);
@@ -236,11 +241,14 @@ final class Primary implements Role {
     }
 
     /**
-     * A member that failed a moment ago still looks caught up, and the next configuration may need it for a quorum that
-     * the current one has without it. So a quorum of the next configuration must first sync a new entry.
+     * A member that failed a moment ago still looks caught up, so each such member that remains must first sync a new
+     * entry. That includes the primary: a learner has proved only its link to the primary, so the next configuration
+     * must not need it for a view change. The entry must also commit, because a primary that receives nothing from its
+     * backups takes them for failed.
      */
     private void proposeIfReady(ReconfigurationRequest request) {
-        if (epochEnding || request.buildIfReady(getCaughtUpBackups(), true) == null) {
+        List<String> caughtUpBackups = getCaughtUpBackups();
+        if (epochEnding || !request.isReady(caughtUpBackups)) {
             request.barrierOpNumber = 0;
             return;
         }
@@ -248,15 +256,18 @@ final class Primary implements Role {
             state.append(LogEntries.createNoOp());
             request.barrierOpNumber = state.getOpNumber();
         }
-        List<String> syncedBackups = backups.stream()
-                .filter(backup -> backup.isCaughtUp() && backup.getDurableOpNumber() >= request.barrierOpNumber)
-                .map(backup -> backup.node)
-                .toList();
-        Configuration next = request.buildIfReady(syncedBackups, state.getDurableOpNumber() >= request.barrierOpNumber);
-        if (next != null) {
+        if (isBarrierSynced(request)) {
             epochEnding = true;
-            state.append(LogEntries.createReconfiguration(next));
+            state.append(LogEntries.createReconfiguration(request.buildConfiguration(caughtUpBackups)));
             context.host.onEvent(ProtocolEvent.RECONFIGURATION_PROPOSED);
         }
+    }
+
+    private boolean isBarrierSynced(ReconfigurationRequest request) {
+        return state.getCommitNumber() >= request.barrierOpNumber
+                && (!request.includes(context.self) || state.getDurableOpNumber() >= request.barrierOpNumber)
+                && backups.stream()
+                        .filter(backup -> request.includes(backup.node) && backup.isCaughtUp())
+                        .allMatch(backup -> backup.getDurableOpNumber() >= request.barrierOpNumber);
     }
 }

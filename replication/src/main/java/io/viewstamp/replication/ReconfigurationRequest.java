@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /** A requested member list that waits on the primary until its learners have caught up (section 7.5). */
 final class ReconfigurationRequest {
@@ -19,7 +19,7 @@ final class ReconfigurationRequest {
     private final Map<String, LearnerPosition> learners = new HashMap<>();
     private long renewedMillis;
 
-    /** The no-op that a quorum of the next configuration must sync first; 0 while the request is not ready. */
+    /** The no-op that the remaining members must sync first; 0 while the request is not ready. */
     long barrierOpNumber;
 
     ReconfigurationRequest(ReplicaContext context, List<String> members) {
@@ -57,42 +57,49 @@ final class ReconfigurationRequest {
         learners.put(node, new LearnerPosition(incarnation, commitNumber, context.clock.getMillis()));
     }
 
-    /** Returns the next configuration once every learner, and a quorum of that configuration, is caught up. */
-    @Nullable
-    Configuration buildIfReady(List<String> caughtUpBackups, boolean primaryCaughtUp) {
+    /**
+     * Returns true if every learner and a quorum of the next configuration are caught up. A change that removes a
+     * caught-up member needs all the next members, because it would otherwise lower the number of tolerated failures.
+     */
+    boolean isReady(List<String> caughtUpBackups) {
         List<String> current = context.getMembers();
+        if (!members.stream().allMatch(node -> current.contains(node) || isLearnerCaughtUp(node))) {
+            return false;
+        }
+        List<String> laggingBackups = new ArrayList<>(context.getOtherMembers());
+        laggingBackups.removeAll(caughtUpBackups);
+        boolean removesCaughtUpMember =
+                current.stream().anyMatch(node -> !includes(node) && !laggingBackups.contains(node));
+        int maxLaggingCount = removesCaughtUpMember ? 0 : members.size() / 2;
+        return laggingBackups.stream().filter(this::includes).count() <= maxLaggingCount;
+    }
+
+    Configuration buildConfiguration(List<String> caughtUpBackups) {
+        List<String> current = context.getMembers();
+        Metadata metadata = context.metadata;
         // The first member is the first primary: this replica if it stays, or else an up-to-date backup.
         var ordered = new ArrayList<>(members);
         ordered.sort(Comparator.comparing((String node) -> !node.equals(context.self))
                 .thenComparing(node -> !caughtUpBackups.contains(node)));
-        var incarnations = new ArrayList<Long>();
-        int readyCount = 0;
-        for (String node : ordered) {
-            LearnerPosition learner = learners.get(node);
-            if (current.contains(node)) {
-                incarnations.add(context.metadata.incarnations[current.indexOf(node)]);
-                readyCount += (node.equals(context.self) ? primaryCaughtUp : caughtUpBackups.contains(node)) ? 1 : 0;
-            } else if (learner != null && isCaughtUp(learner)) {
-                incarnations.add(learner.incarnation());
-                readyCount++;
-            } else {
-                return null;
-            }
-        }
-        Metadata metadata = context.metadata;
-        var next = new Configuration(
+        List<Long> incarnations = ordered.stream()
+                .map(node -> current.contains(node)
+                        ? metadata.incarnations[current.indexOf(node)]
+                        : Objects.requireNonNull(learners.get(node)).incarnation())
+                .toList();
+        return new Configuration(
                 metadata.configuration.epoch() + 1,
                 context.state.getOpNumber() + 1,
                 metadata.view,
                 ordered,
                 incarnations,
                 current);
-        return readyCount >= next.getQuorumSize() ? next : null;
     }
 
-    private boolean isCaughtUp(LearnerPosition learner) {
+    private boolean isLearnerCaughtUp(String node) {
+        LearnerPosition learner = learners.get(node);
         ReplicaLog log = context.state.log;
-        return context.clock.getMillisSince(learner.receivedMillis()) <= Timeouts.MAX_RETRY_MILLIS
+        return learner != null
+                && context.clock.getMillisSince(learner.receivedMillis()) <= Timeouts.MAX_RETRY_MILLIS
                 && log.getBytesAfter(learner.commitNumber()) - log.getBytesAfter(context.state.getCommitNumber())
                         <= MAX_LEARNER_LAG_BYTES;
     }

@@ -70,8 +70,8 @@ public interface Replica {
 
     /**
      * Asks the primary to end {@code expectedEpoch} with these members, once each new one runs as a learner and has
-     * caught up. The request lapses after a few seconds or a view change, so callers repeat it until the epoch
-     * changes.
+     * caught up. A caught-up member is removed only while all of {@code members} are caught up. The request lapses
+     * after a few seconds or a view change, so callers repeat it until the epoch changes.
      *
      * @param members differs from the current members by one swap, or resizes between 3 and 5
      * @return false if this replica is not the serving primary of {@code expectedEpoch}

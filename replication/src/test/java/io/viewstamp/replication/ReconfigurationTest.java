@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.viewstamp.replication.Message.PrepareOk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReconfigurationTest extends ScriptedGroupTest {
     /** A and B commit "w" and the move to B, C and D. Only A knows it; neither C nor D holds "w". */
     private void commitMoveOnAAndBAlone() {
         group.requestMembers("B", "C", "D");
+        // The proposal waits for C's acknowledgement of the no-op that precedes "w".
+        group.holdRule = packet -> packet.from().equals("C");
+        group.runUntilIdle();
         group.dropRule = packet -> packet.to().equals("C") || packet.to().equals("D");
-        group.holdRule = packet -> packet.from().equals("D");
         group.commit("w");
         group.holdRule = _ -> false;
         group.dropRule = packet -> packet.to().equals("C")
@@ -22,6 +26,7 @@ class ReconfigurationTest extends ScriptedGroupTest {
         group.deliverHeld();
         assertThat(a.getStatus()).isEqualTo(ReplicaStatus.RETIRING);
         assertThat(d.commands).isEmpty();
+        assertThat(c.durableDisk.entries()).noneMatch(LogEntries::isCommand);
     }
 
     @Test
@@ -44,6 +49,93 @@ class ReconfigurationTest extends ScriptedGroupTest {
         group.run(1_000);
         group.commit("w");
         assertThat(a.replica.getConfiguration().members()).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shrinksOnlyWhileEveryRemainingMemberSyncs(boolean failureDetected) {
+        group.reconfigure("A", "B", "C", "D", "E");
+        if (failureDetected) {
+            group.isolate("C");
+        } else {
+            group.dropRule = packet -> packet.to().equals("C");
+        }
+        group.requestMembers("A", "B", "C");
+        group.run(4_000);
+        assertThat(a.replica.getConfiguration().members()).hasSize(5);
+
+        group.heal();
+        group.run(1_000);
+        group.reconfigure("A", "B", "C");
+    }
+
+    /** B, D and E are a quorum without A and C. B, D and F are none, as F reaches only A. */
+    @Test
+    void keepsAWorkingMemberWhileOthersHaveUndetectedFailures() {
+        group.reconfigure("A", "B", "C", "D", "E");
+        a.diskStalled = true;
+        group.dropRule = packet -> packet.to().equals("C");
+        cutLinksBetween(List.of("F"), List.of("B", "D"));
+        group.requestMembers("A", "B", "C", "D", "F");
+        assertCommitsAfterStallOfAIsDetected();
+    }
+
+    @Test
+    void primaryWithAStalledDiskDoesNotGrowItsGroup() {
+        a.diskStalled = true;
+        cutLinksBetween(List.of("D", "E"), List.of("B", "C"));
+        group.requestMembers("A", "B", "C", "D", "E");
+        assertCommitsAfterStallOfAIsDetected();
+    }
+
+    /** A's proposal would still reach B and C, and commit after their view change. */
+    @Test
+    void primaryThatReceivesNothingFromItsBackupsDoesNotReplaceOne() {
+        group.cutLinks.addAll(List.of("B>A", "C>A"));
+        cutLinksBetween(List.of("D"), List.of("B"));
+        group.requestMembers("A", "B", "D");
+        group.run(15_000);
+        assertThat(group.countEvents(ProtocolEvent.RECONFIGURATION_PROPOSED)).isZero();
+        group.commit("w");
+    }
+
+    private void cutLinksBetween(List<String> learners, List<String> backups) {
+        for (String learner : learners) {
+            backups.forEach(backup -> group.cutLinks.addAll(List.of(learner + ">" + backup, backup + ">" + learner)));
+        }
+    }
+
+    private void assertCommitsAfterStallOfAIsDetected() {
+        group.run(500);
+        group.reportedNodes.add("A");
+        group.run(15_000);
+        group.commit("w");
+        assertThat(group.findPrimary()).isNotSameAs(a);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacesTwoFailedMembersOfFive(boolean failuresDetected) {
+        group.reconfigure("A", "B", "C", "D", "E");
+        List<String> failedNodes = List.of("D", "E");
+        if (failuresDetected) {
+            failedNodes.forEach(group::isolate);
+        } else {
+            group.dropRule = packet -> failedNodes.contains(packet.to());
+        }
+        group.requestMembers("A", "B", "C", "D", "F");
+        group.run(4_000);
+        assertThat(a.replica.getConfiguration().members()).contains("F");
+        group.reconfigure("A", "B", "C", "F", "G");
+        group.commit("w");
+    }
+
+    @Test
+    void growsAndRemovesAFailedMemberByShrinking() {
+        c.kill();
+        group.reconfigure("A", "B", "C", "D", "E");
+        group.reconfigure("A", "D", "E");
+        group.commit("w");
     }
 
     @Test
@@ -72,7 +164,8 @@ class ReconfigurationTest extends ScriptedGroupTest {
 
     @Test
     void reconfigurationStaysTheLastEntryAfterAViewChange() {
-        group.dropRule = packet -> packet.is(PrepareOk.class);
+        group.dropRule =
+                packet -> packet.is(PrepareOk.class) && group.countEvents(ProtocolEvent.RECONFIGURATION_PROPOSED) > 0;
         group.requestMembers("A", "B", "D");
         group.run(100);
         assertThat(a.replica.isAcceptingCommands()).isFalse();

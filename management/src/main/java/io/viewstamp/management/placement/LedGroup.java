@@ -33,4 +33,14 @@ public record LedGroup(GroupDescriptor descriptor, LocalReplica replica) {
         return member.equals(replica.primary())
                 || (cluster.isReachable(member) && replica.caughtUpBackups().contains(member));
     }
+
+    /** Returns true if {@code nextMembers} omits a member that is caught up but keeps one that is not. */
+    boolean risksFaultTolerance(List<String> nextMembers) {
+        return getMembers().stream().anyMatch(member -> !nextMembers.contains(member) && isCaughtUp(member))
+                && getMembers().stream().anyMatch(member -> nextMembers.contains(member) && !isCaughtUp(member));
+    }
+
+    private boolean isCaughtUp(String member) {
+        return member.equals(replica.primary()) || replica.caughtUpBackups().contains(member);
+    }
 }

@@ -201,10 +201,12 @@ public final class MoveCoordinator {
         boolean blocksRepair = step.reason() != Reason.REPAIR
                 && step.members().stream().anyMatch(cluster::needsReplacement)
                 && step.reason() != Reason.TARGET;
+        // The replica would hold such a step until it times out, while a new plan can remove the failed member first.
+        boolean needsAllMembers = balancing || group.risksFaultTolerance(step.members());
         return blocksRepair
                 || !move.target.equals(repairPlanner.refreshTarget(group))
                 || (balancing && cluster.intents().isBalancerPaused())
-                || (balancing && !step.members().stream().allMatch(cluster::isReachable))
+                || (needsAllMembers && !step.members().stream().allMatch(cluster::isReachable))
                 || step.claims().stream()
                         .anyMatch(claim ->
                                 claim.kind() == PermitKind.ACCEPT_REPLICA && !cluster.acceptsReplicas(claim.node()));

@@ -100,7 +100,7 @@ final class RepairPlanner {
         long healthyCount = next.stream()
                 .filter(node -> added.contains(node) || group.isHealthy(node, cluster))
                 .count();
-        if (healthyCount <= next.size() / 2) {
+        if (healthyCount <= next.size() / 2 || group.risksFaultTolerance(next)) {
             return null;
         }
         List<Claim> claims = added.stream()
@@ -114,7 +114,11 @@ final class RepairPlanner {
      * node refuse as soon as the replicas that it has already admitted make it worse than the next candidate.
      */
     private @Nullable Step planSwap(LedGroup group, Reason reason, String removed) {
-        List<Candidate> ranked = selector.rankCandidates(group.getMembers(), group.getMembersExcept(removed));
+        List<String> remaining = group.getMembersExcept(removed);
+        if (group.risksFaultTolerance(remaining)) {
+            return null;
+        }
+        List<Candidate> ranked = selector.rankCandidates(group.getMembers(), remaining);
         List<Candidate> available = backoffs.selectAvailable(ranked, 0);
         if (available.isEmpty()) {
             return null;
