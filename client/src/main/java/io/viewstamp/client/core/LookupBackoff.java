@@ -14,18 +14,18 @@ final class LookupBackoff {
     private long delayNanos;
     private long nextConnectNanos;
 
-    /** Returns true if a connection may be opened now. The delay doubles, unless none was needed for a while. */
+    /** Returns true if a connection may be opened now. The delay doubles, or restarts after an idle period. */
     boolean tryAcquireConnection(long nowNanos) {
         if (nowNanos < nextConnectNanos) {
             return false;
         }
-        boolean quiet = nowNanos > nextConnectNanos + MAX_DELAY_NANOS;
-        delayNanos = quiet || delayNanos == 0 ? INITIAL_DELAY_NANOS : Math.min(2 * delayNanos, MAX_DELAY_NANOS);
+        boolean wasIdle = nowNanos > nextConnectNanos + MAX_DELAY_NANOS;
+        delayNanos = wasIdle || delayNanos == 0 ? INITIAL_DELAY_NANOS : Math.min(2 * delayNanos, MAX_DELAY_NANOS);
         nextConnectNanos = nowNanos + delayNanos;
         return true;
     }
 
-    /** Called when the primary has really changed. */
+    /** Called when the locator adopts another route. */
     void reset() {
         delayNanos = 0;
         nextConnectNanos = 0;
