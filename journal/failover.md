@@ -34,7 +34,8 @@ them at idle priority. None had a history violation or changed an unrelated view
 - **One accept per iteration.** The kernel had counted 4 million overflows of accept queues. Clients timed out in the queue after 3 s and
   connected again, so a busy node accepted only dead connections, and for 30 s not even its restarted peer's. I first blamed Netty's default
   of 16 reads per iteration and raised it, which did nothing: its epoll transport continues only if the "bytes read", here the new file
-  descriptor, equal 1. A paced or busy loop thus accepted at most 300 connections a second.
+  descriptor, equal 1. A paced or busy loop thus accepted at most 300 connections a second. The etcd listeners later got
+  such a thread too, without a measurement.
 - **Deoptimization.** In the 3 s after a kill, the compilers of the nodes and generators used 12 cores, and the new primary's loop got
   0.2. C2 leaves out branches that have not run, and a failover takes them in all 68 JVMs at once. With `PerMethodTrapLimit=0` and
   `PerBytecodeTrapLimit=0` they used 8 cores for 1 s and 4 for 2 more, for code that runs for the first time. The options cost about a

@@ -19,7 +19,6 @@ public record EtcdOptions(
         String domain,
         int eventLoopCount,
         @Nullable NodeSecurity security) {
-
     public EtcdOptions {
         listeners = List.copyOf(listeners);
     }

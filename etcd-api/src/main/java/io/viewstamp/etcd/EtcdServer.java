@@ -34,24 +34,31 @@ public final class EtcdServer implements AutoCloseable {
 
     private static final ThreadLocal<Forwarder> LOOP_FORWARDER = new ThreadLocal<>();
 
+    /** The epoll transport accepts one connection per iteration, too few on a busy loop; see journal/failover.md. */
+    private final EventLoopGroup acceptorLoop;
+
     private final EventLoopGroup loops;
     private final AcceptedConnections connections;
     private final List<Forwarder> forwarders = new ArrayList<>();
-
     private final List<Server> servers = new ArrayList<>();
 
     private EtcdServer(EtcdOptions options) {
         GRPC_LOG.setLevel(Level.WARNING);
         connections = new AcceptedConnections(options.security());
-        loops = new MultiThreadIoEventLoopGroup(
-                options.eventLoopCount(),
-                new DefaultThreadFactory(options.nodeName() + "-etcd"),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        acceptorLoop = createLoops(1, options.nodeName() + "-etcd-accept");
+        loops = createLoops(options.eventLoopCount(), options.nodeName() + "-etcd");
         for (EventExecutor loop : loops) {
             Forwarder forwarder = new Forwarder(options, (EventLoop) loop);
             forwarders.add(forwarder);
             loop.execute(() -> LOOP_FORWARDER.set(forwarder));
         }
+    }
+
+    private static EventLoopGroup createLoops(int loopCount, String threadName) {
+        return new MultiThreadIoEventLoopGroup(
+                loopCount,
+                new DefaultThreadFactory(threadName),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     /** Returns once all listeners accept connections. The cluster need not be initialized yet. */
@@ -74,7 +81,7 @@ public final class EtcdServer implements AutoCloseable {
                         listener.address().host(), listener.address().port()))
                 .channelFactory(this::createListeningChannel)
                 .addTransportFilter(connections)
-                .bossEventLoopGroup(loops)
+                .bossEventLoopGroup(acceptorLoop)
                 .workerEventLoopGroup(loops)
                 .directExecutor()
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
@@ -101,7 +108,10 @@ public final class EtcdServer implements AutoCloseable {
         forwarders.forEach(Forwarder::close);
         waitForCalls();
         servers.forEach(Server::shutdownNow);
-        loops.shutdownGracefully(0, SHUTDOWN_STEP_MILLIS, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+        for (EventLoopGroup group : List.of(acceptorLoop, loops)) {
+            group.shutdownGracefully(0, SHUTDOWN_STEP_MILLIS, TimeUnit.MILLISECONDS)
+                    .awaitUninterruptibly();
+        }
     }
 
     private void waitForCalls() {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One watch of a {@link WatchHandler}. The native watch below it resumes by itself after a failover. */
 final class EtcdWatch implements StreamListener<WatchResponse> {
-
     private static final int MAX_FRAGMENT_BYTES = 1024 * 1024;
     private static final int MAX_HELD_BYTES = 256 * 1024;
 
