@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.proxy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.viewstamp.testkit.cluster.ChildProcesses;
 import io.viewstamp.testkit.proxy.ProxyCommand.Listen;
 import io.viewstamp.testkit.proxy.ProxyCommand.SetFault;
 import java.io.IOException;
@@ -108,27 +109,19 @@ public final class FaultProxy implements AutoCloseable {
     }
 
     private static Process startProcess() {
-        try {
-            // In the caller's scheduling group, all proxies together would get the share of one node.
-            return new ProcessBuilder(
-                            "setsid",
-                            Path.of(System.getProperty("java.home"), "bin", "java")
-                                    .toString(),
-                            "-XX:+UseSerialGC",
-                            "-XX:-UsePerfData",
-                            "-Xmx256m",
-                            "-XX:MaxDirectMemorySize=4g",
-                            "--enable-native-access=ALL-UNNAMED",
-                            "--sun-misc-unsafe-memory-access=allow",
-                            "-Dio.netty.leakDetection.level=disabled",
-                            "-cp",
-                            System.getProperty("java.class.path"),
-                            ProxyServer.class.getName())
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot start a proxy process", e);
-        }
+        return ChildProcesses.start(new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:+UseSerialGC",
+                        "-XX:-UsePerfData",
+                        "-Xmx256m",
+                        "-XX:MaxDirectMemorySize=4g",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "--sun-misc-unsafe-memory-access=allow",
+                        "-Dio.netty.leakDetection.level=disabled",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ProxyServer.class.getName())
+                .redirectError(ProcessBuilder.Redirect.INHERIT));
     }
 
     private void execute(List<Process> targets, ProxyCommand command) {
