@@ -2,7 +2,7 @@ package io.viewstamp.testkit.bench;
 
 /**
  * Finds the highest rate that meets the latency limit: it raises the rate until one fails, and then bisects. The
- * majority of three steps decides each rate, so neither one slow step nor one lucky step changes the result.
+ * majority of three steps decides each rate, so a single outlier does not change the result.
  */
 final class CapacitySearch {
     private static final int MAX_RATE_COUNT = 10;

@@ -23,15 +23,15 @@ import picocli.CommandLine.Spec;
 public final class CallsCommand implements Callable<Integer> {
     @SuppressWarnings("ImmutableEnumChecker") // Each body is a static method.
     enum Suite {
-        RANGES(KeySuites::runRanges),
-        WRITES(KeySuites::runWrites),
+        RANGES(RangeSuite::runSuite),
+        WRITES(WriteSuite::runSuite),
         WATCHES(WatchSuite::runSuite),
-        SESSIONS(SessionSuites::runSessions),
-        ELECTIONS(SessionSuites::runElections),
+        SESSIONS(SessionSuite::runSuite),
+        ELECTIONS(ElectionSuite::runSuite),
         SHARDS(ShardSuite::runSuite),
-        NAMESPACES(OperatorSuites::runNamespaces),
-        RESTART(OperatorSuites::runRestart),
-        CLI(OperatorSuites::runCli);
+        NAMESPACES(NamespaceSuite::runSuite),
+        RESTART(RestartSuite::runSuite),
+        CLI(CliSuite::runSuite);
 
         private final Consumer<SuiteRun> body;
 
@@ -90,9 +90,9 @@ public final class CallsCommand implements Callable<Integer> {
                 }
                 scales.forEach(scale -> runSuite(cluster, suite, scale, output));
             }
-            SuiteRun.checkEqual("unexpected node exits", List.of(), cluster.getUnexpectedExits());
+            Answers.checkEqual("unexpected node exits", List.of(), cluster.getUnexpectedExits());
             return 0;
-        } catch (SuiteRun.WrongAnswerException e) {
+        } catch (Answers.WrongAnswerException e) {
             spec.commandLine().getErr().println("violation: " + e.getMessage());
             return 1;
         }

@@ -28,7 +28,7 @@ final class EtcdClient implements AutoCloseable {
     }
 
     <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
-        return SuiteRun.await(callAsync(method, request));
+        return Answers.awaitAnswer(callAsync(method, request));
     }
 
     ClientCall<Etcd.WatchRequest, Etcd.WatchResponse> openWatchStream(

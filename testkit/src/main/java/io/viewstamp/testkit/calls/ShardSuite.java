@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.SuiteRun.checkEqual;
+import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.SessionSuite.TTL;
 
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
@@ -10,6 +11,7 @@ import io.viewstamp.testkit.cluster.Polling;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardSuite {
     private static final int SHARDS_PER_WORKER = 40;
     private static final int CLIENT_COUNT = 10;
-    private static final int DEATH_COUNT = 5;
+    private static final int CRASH_COUNT = 5;
     private static final Duration TTL = Duration.ofSeconds(10);
-    private static final Duration DYING_TTL = Duration.ofSeconds(1);
+    private static final Duration CRASHING_WORKER_TTL = Duration.ofSeconds(1);
 
     private final SuiteRun run;
     private final int workerCount;
@@ -85,30 +87,26 @@ final class ShardSuite {
         });
         run.timeSamples("shard unowned after a release", "java", shardCount, this::takeUnownedTimes);
         run.timeSamples(
-                "shard unowned after a death, - TTL",
+                "shard unowned after a crash, - TTL",
                 "java",
                 shardCount,
-                () -> Stream.generate(this::timeDeath)
-                        .limit(run.scaleCount(DEATH_COUNT))
+                () -> Stream.generate(this::timeCrash)
+                        .limit(run.scaleCount(CRASH_COUNT))
                         .mapToLong(Long::longValue)
                         .toArray());
     }
 
-    /** Kills a worker whose last renewal is still on its way, which is the worst case. */
-    private long timeDeath() {
+    /** Kills a worker whose last renewal is still in flight, which is the worst case. */
+    private long timeCrash() {
         ViewstampClient client = run.openClient();
-        Session session = startWorker(client.getNamespace(run.namespace.getName()), DYING_TTL);
+        Session session = startWorker(client.getNamespace(run.namespace.getName()), CRASHING_WORKER_TTL);
         waitUntilEven();
         removeWorker(session);
         takeUnownedTimes();
         client.abort();
-        SessionSuites.renewSessions(run, List.of(session));
+        SessionSuite.renewSessions(run, List.of(session));
         waitUntilEven();
-        long longestNanos = 0;
-        for (long nanos : takeUnownedTimes()) {
-            longestNanos = Math.max(longestNanos, nanos);
-        }
-        return longestNanos - DYING_TTL.toNanos();
+        return Arrays.stream(takeUnownedTimes()).max().orElse(0) - CRASHING_WORKER_TTL.toNanos();
     }
 
     private Session startWorker(Namespace namespace, Duration ttl) {
@@ -122,7 +120,7 @@ final class ShardSuite {
 
     private void stopWorker(Session session) {
         removeWorker(session);
-        SuiteRun.await(session.closeAsync());
+        Answers.awaitAnswer(session.closeAsync());
     }
 
     private synchronized void removeWorker(Session session) {

@@ -1,6 +1,11 @@
 package io.viewstamp.testkit.calls;
 
+import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
+import static io.viewstamp.testkit.calls.Answers.callConcurrently;
+import static io.viewstamp.testkit.calls.Answers.checkEqual;
+
 import com.google.protobuf.ByteString;
+import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.Transaction;
@@ -15,16 +20,10 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -35,16 +34,8 @@ import org.jspecify.annotations.Nullable;
 /** One suite at one scale: its namespace and clients, and the rows that it prints. */
 final class SuiteRun implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final int MAX_PENDING_CALLS = 64;
+    static final KeyRange ALL_KEYS = KeyRange.prefix("k/");
     private static final String ROW_FORMAT = "%-34s %-5s %8s %6s %9s %9s %9s %9s%n";
-
-    static final class WrongAnswerException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        WrongAnswerException(String message) {
-            super(message);
-        }
-    }
 
     final LocalCluster cluster;
     final Namespace namespace;
@@ -171,7 +162,8 @@ final class SuiteRun implements AutoCloseable {
                 ChildProcesses.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         try {
             String text = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            checkEqual("exit code of " + command, 0, await(process.onExit()).exitValue());
+            checkEqual(
+                    "exit code of " + command, 0, awaitAnswer(process.onExit()).exitValue());
             return text;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -198,34 +190,6 @@ final class SuiteRun implements AutoCloseable {
 
     static ByteString formatValue(int index) {
         return ByteString.copyFromUtf8("value-" + (1_000_000_000 + index));
-    }
-
-    /** Makes {@code count} calls with a bounded number pending, and returns their results in call order. */
-    static <T> List<T> callConcurrently(int count, IntFunction<CompletableFuture<T>> call) {
-        List<T> results = new ArrayList<>(count);
-        Queue<CompletableFuture<T>> pending = new ArrayDeque<>();
-        for (int index = 0; index < count; index++) {
-            if (pending.size() == MAX_PENDING_CALLS) {
-                results.add(await(pending.remove()));
-            }
-            pending.add(call.apply(index));
-        }
-        pending.forEach(future -> results.add(await(future)));
-        return results;
-    }
-
-    static <T> T await(CompletableFuture<T> future) {
-        try {
-            return future.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof WrongAnswerException wrongAnswer ? wrongAnswer : e;
-        }
-    }
-
-    static void checkEqual(String subject, Object expected, @Nullable Object actual) {
-        if (!Objects.equals(expected, actual)) {
-            throw new WrongAnswerException(subject + ": expected " + expected + ", but got " + actual);
-        }
     }
 
     private static String formatMillis(long nanos) {

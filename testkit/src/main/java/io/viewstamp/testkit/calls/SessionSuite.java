@@ -1,38 +1,32 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.SuiteRun.await;
-import static io.viewstamp.testkit.calls.SuiteRun.callConcurrently;
-import static io.viewstamp.testkit.calls.SuiteRun.checkEqual;
+import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
+import static io.viewstamp.testkit.calls.Answers.callConcurrently;
+import static io.viewstamp.testkit.calls.Answers.checkEqual;
 import static io.viewstamp.testkit.calls.SuiteRun.formatKey;
 import static io.viewstamp.testkit.calls.SuiteRun.formatValue;
 
-import com.google.protobuf.ByteString;
-import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
-import io.viewstamp.protocol.GetLeaderRequest;
 import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.SessionRef;
-import io.viewstamp.testkit.cluster.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
-/** Session churn, mass expiry, and elections with many candidates. */
-final class SessionSuites {
-    private static final Duration TTL = Duration.ofSeconds(60);
+/** Session churn and mass expiry. */
+final class SessionSuite {
+    static final Duration TTL = Duration.ofSeconds(60);
     private static final Duration EXPIRING_TTL = Duration.ofSeconds(2);
-    private static final int HANDOFF_COUNT = 200;
 
-    private SessionSuites() {}
+    private SessionSuite() {}
 
-    static void runSessions(SuiteRun run) {
+    static void runSuite(SuiteRun run) {
         int sessionCount = run.scaleSize(4000);
         Namespace namespace = run.namespace;
         List<Session> sessions = new ArrayList<>();
@@ -93,11 +87,11 @@ final class SessionSuites {
                                 .thenApply(_ -> session)));
     }
 
-    private static long getLeaseId(int index) {
+    static long getLeaseId(int index) {
         return Integer.MAX_VALUE + (long) index;
     }
 
-    private static CompletableFuture<Etcd.LeaseResponse> grantLease(SuiteRun run, int index) {
+    static CompletableFuture<Etcd.LeaseResponse> grantLease(SuiteRun run, int index) {
         return run.etcd.callAsync(
                 EtcdMethods.LEASE_GRANT,
                 Etcd.LeaseGrantRequest.newBuilder()
@@ -137,98 +131,8 @@ final class SessionSuites {
     static void renewSessions(SuiteRun run, List<Session> sessions) {
         RenewSessionsRequest.Builder renewal = RenewSessionsRequest.newBuilder();
         sessions.forEach(session -> renewal.addSessions(SessionRef.newBuilder().setSessionId(session.getId())));
-        await(run.namespace
+        awaitAnswer(run.namespace
                 .getRaw()
                 .call(Request.newBuilder().setRenewSessions(renewal).build()));
-    }
-
-    static void runElections(SuiteRun run) {
-        int candidateCount = run.scaleSize(1000);
-        int handoffCount = Math.min(HANDOFF_COUNT, candidateCount - 1);
-        timeJavaElection(run, candidateCount, handoffCount);
-        timeEtcdElection(run, candidateCount, handoffCount);
-    }
-
-    private static void timeJavaElection(SuiteRun run, int candidateCount, int handoffCount) {
-        List<Session> sessions = callConcurrently(candidateCount, _ -> run.namespace.openSessionAsync(TTL));
-        List<CompletableFuture<Leadership>> campaigns = new ArrayList<>();
-        Request getLeader = Request.newBuilder()
-                .setGetLeader(GetLeaderRequest.newBuilder().setElection("java"))
-                .build();
-        run.timeOnce("queue candidates", "java", candidateCount, () -> {
-            sessions.forEach(session -> campaigns.add(session.campaignAsync("java", "candidate")));
-            Polling.waitUntil(
-                    "all candidates to wait",
-                    SuiteRun.TIMEOUT,
-                    () -> await(run.namespace.getRaw().call(getLeader))
-                                    .getLeader()
-                                    .getWaitingCandidateCount()
-                            == candidateCount - 1);
-        });
-        run.timeCall(
-                "election handoff",
-                "java",
-                candidateCount,
-                handoffCount,
-                index -> {
-                    await(campaigns.get(index)).resign();
-                    return await(campaigns.get(index + 1));
-                },
-                (successor, index) -> {
-                    checkEqual(
-                            "whether the token grew",
-                            true,
-                            successor.getToken() > await(campaigns.get(index)).getToken());
-                    checkEqual(
-                            "the count of grants",
-                            index + 2L,
-                            campaigns.stream().filter(CompletableFuture::isDone).count());
-                });
-    }
-
-    private static void timeEtcdElection(SuiteRun run, int candidateCount, int handoffCount) {
-        ByteString name = ByteString.copyFromUtf8("etcd");
-        callConcurrently(candidateCount, index -> grantLease(run, index));
-        List<CompletableFuture<Etcd.CampaignResponse>> campaigns = new ArrayList<>();
-        run.timeOnce("queue candidates", "etcd", candidateCount, () -> {
-            IntStream.range(0, candidateCount)
-                    .forEach(index -> campaigns.add(run.etcd.callAsync(
-                            EtcdMethods.CAMPAIGN,
-                            Etcd.CampaignRequest.newBuilder()
-                                    .setName(name)
-                                    .setLease(getLeaseId(index))
-                                    .build())));
-            Polling.waitUntil(
-                    "all candidates to wait",
-                    SuiteRun.TIMEOUT,
-                    () -> run.namespace.getInfo().getKeyCount() == candidateCount);
-            // This read follows those with which the candidates find their predecessors.
-            run.etcd.call(
-                    EtcdMethods.LEADER,
-                    Etcd.LeaderRequest.newBuilder().setName(name).build());
-        });
-        run.timeCall(
-                "election handoff",
-                "etcd",
-                candidateCount,
-                handoffCount,
-                index -> {
-                    run.etcd.call(
-                            EtcdMethods.RESIGN,
-                            Etcd.ResignRequest.newBuilder()
-                                    .setLeader(await(campaigns.get(index)).getLeader())
-                                    .build());
-                    return await(campaigns.get(index + 1));
-                },
-                (successor, index) -> {
-                    checkEqual(
-                            "the leader's lease",
-                            getLeaseId(index + 1),
-                            successor.getLeader().getLease());
-                    checkEqual(
-                            "the count of grants",
-                            index + 2L,
-                            campaigns.stream().filter(CompletableFuture::isDone).count());
-                });
     }
 }
