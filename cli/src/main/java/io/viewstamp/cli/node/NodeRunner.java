@@ -77,7 +77,6 @@ final class NodeRunner implements AutoCloseable {
         try {
             etcdServers.add(EtcdServer.start(
                     new EtcdOptions(nodeName, nodeAddress, addresses, domain, eventLoopCount, security)));
-
         } catch (IOException e) {
             throw new CommandException(ExitCode.NEGATIVE, "cannot start the etcd API: " + CommandException.describe(e));
         }

@@ -189,13 +189,15 @@ public final class ServerCommand extends BaseCommand {
             throw CommandException.ofUsage(
                     "--event-loops " + eventLoopCount + " is not between 1 and " + ServerOptions.MAX_EVENT_LOOP_COUNT);
         }
-        if (checkListenAddress("--listen", listen) && advertisedAddress == null) {
+        checkListenAddress("--listen", listen);
+        if (isWildcard("--listen", listen) && advertisedAddress == null) {
             throw CommandException.ofUsage("--listen " + listen + " is a wildcard address, so --advertise is required");
         }
         if (httpAddress != null) {
             checkListenAddress("--http-listen", httpAddress);
         }
         if (etcdAddresses != null) {
+            etcdAddresses.forEach(listener -> checkListenAddress("--etcd-listen", listener.address()));
             List<EtcdAddress> defaults =
                     listReachableAddresses(etcdAddresses, Objects.requireNonNullElse(advertisedAddress, listen));
             builder.setEtcdAddresses(Objects.requireNonNullElse(advertisedEtcdAddresses, defaults).stream()
@@ -207,16 +209,16 @@ public final class ServerCommand extends BaseCommand {
         return builder;
     }
 
-    /** Checks the listeners, and returns those that a client of {@code node} can reach, without wildcards. */
+    /** Returns the listeners that a client of {@code node} can reach, without wildcards. */
     private List<EtcdAddress> listReachableAddresses(List<EtcdAddress> listeners, HostAndPort node) {
-        boolean isNodeLocal = isLoopback(resolveHost("--listen", requireOption("--listen", listenAddress)));
+        boolean isNodeLocal = isLoopback("--listen", requireOption("--listen", listenAddress));
         List<EtcdAddress> reachable = new ArrayList<>();
         for (EtcdAddress listener : listeners) {
-            if (checkListenAddress("--etcd-listen", listener.address())) {
+            if (isWildcard("--etcd-listen", listener.address())) {
                 reachable.add(new EtcdAddress(
                         listener.namespace(),
                         new HostAndPort(node.host(), listener.address().port())));
-            } else if (isNodeLocal || !isLoopback(resolveHost("--etcd-listen", listener.address()))) {
+            } else if (isNodeLocal || !isLoopback("--etcd-listen", listener.address())) {
                 reachable.add(listener);
             }
         }
@@ -226,20 +228,18 @@ public final class ServerCommand extends BaseCommand {
     /** Returns an address at which this process reaches its own node. */
     private HostAndPort getLocalAddress() {
         HostAndPort listen = requireOption("--listen", listenAddress);
-        return checkListenAddress("--listen", listen)
+        return isWildcard("--listen", listen)
                 ? new HostAndPort(ClientCommand.DEFAULT_ENDPOINT.host(), listen.port())
                 : listen;
     }
 
-    /** Returns true for a wildcard address. */
-    private boolean checkListenAddress(String optionName, HostAndPort listen) {
-        List<InetAddress> resolved = resolveHost(optionName, listen);
-        if (!insecure && !securityOptions.isEnabled() && !isLoopback(resolved)) {
+    /** Rejects a host that does not resolve, and one that needs TLS. */
+    private void checkListenAddress(String optionName, HostAndPort listen) {
+        if (!isLoopback(optionName, listen) && !insecure && !securityOptions.isEnabled()) {
             throw CommandException.ofUsage(optionName + " " + listen
-                    + " is not a loopback address, and without TLS anyone" + " who reaches it has full access; pass "
+                    + " is not a loopback address, and without TLS anyone who reaches it has full access; pass "
                     + SecurityOptions.OPTION_NAMES + ", or --insecure to accept that");
         }
-        return resolved.stream().anyMatch(InetAddress::isAnyLocalAddress);
     }
 
     private static List<InetAddress> resolveHost(String optionName, HostAndPort address) {
@@ -250,8 +250,12 @@ public final class ServerCommand extends BaseCommand {
         }
     }
 
-    private static boolean isLoopback(List<InetAddress> addresses) {
-        return addresses.stream().allMatch(InetAddress::isLoopbackAddress);
+    private static boolean isWildcard(String optionName, HostAndPort address) {
+        return resolveHost(optionName, address).stream().anyMatch(InetAddress::isAnyLocalAddress);
+    }
+
+    private static boolean isLoopback(String optionName, HostAndPort address) {
+        return resolveHost(optionName, address).stream().allMatch(InetAddress::isLoopbackAddress);
     }
 
     private static <T> T requireOption(String optionName, @Nullable T value) {
