@@ -34,6 +34,8 @@ final class ReplicaContext {
     boolean incarnationChosen = true;
 
     private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
+    private List<String> otherMembers = List.of();
+    private long otherMembersEpoch = -1;
 
     ReplicaContext(ReplicaHost host, Metadata metadata) {
         this.host = host;
@@ -50,7 +52,13 @@ final class ReplicaContext {
     }
 
     List<String> getOtherMembers() {
-        return getMembers().stream().filter(member -> !member.equals(self)).toList();
+        long epoch = metadata.configuration.epoch();
+        if (epoch != otherMembersEpoch) {
+            otherMembers =
+                    getMembers().stream().filter(member -> !member.equals(self)).toList();
+            otherMembersEpoch = epoch;
+        }
+        return otherMembers;
     }
 
     int getQuorumSize() {

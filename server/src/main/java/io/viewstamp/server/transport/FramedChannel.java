@@ -42,7 +42,7 @@ public final class FramedChannel implements ConnectionHandler {
 
     public void send(MessageLite message) {
         int length = message.getSerializedSize();
-        byte[] buffer = length <= loop.getScratch().length ? loop.getScratch() : new byte[length];
+        byte[] buffer = loop.getScratch(length);
         try {
             message.writeTo(CodedOutputStream.newInstance(buffer, 0, length));
         } catch (IOException e) {

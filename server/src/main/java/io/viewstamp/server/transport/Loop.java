@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
  * once it is stopped. Only {@link #execute}, {@link #schedule} and {@link #stop} may be called from other threads.
  */
 public final class Loop implements Executor {
-    private static final int SCRATCH_BYTES = 64 * 1024;
+    private static final int MAX_SCRATCH_BYTES = 64 * 1024;
 
     /** Deferred tasks may defer others; after this many rounds the network gets its turn. */
     private static final int MAX_DEFERRED_ROUNDS = 8;
@@ -27,12 +27,12 @@ public final class Loop implements Executor {
     private final int index;
     private final Consumer<Throwable> errorHandler;
     private final RandomGenerator random;
-    private final byte[] scratch = new byte[SCRATCH_BYTES];
     private final Set<FramedChannel> channels = new LinkedHashSet<>();
     private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
     private final ArrayDeque<FramedChannel> unflushedChannels = new ArrayDeque<>();
     private final Outbox[] outboxes;
     private final AtomicLong startedTaskCount = new AtomicLong();
+    private byte[] scratch = new byte[0];
     private long iterationNumber;
     private boolean iterationEndRequested;
     private volatile boolean stopped;
@@ -155,7 +155,14 @@ public final class Loop implements Executor {
         return eventLoop;
     }
 
-    byte[] getScratch() {
+    /** Returns a buffer of at least {@code minBytes}, which the next call may return again. */
+    byte[] getScratch(int minBytes) {
+        if (minBytes > MAX_SCRATCH_BYTES) {
+            return new byte[minBytes];
+        }
+        if (minBytes > scratch.length) {
+            scratch = new byte[Math.min(2 * minBytes, MAX_SCRATCH_BYTES)];
+        }
         return scratch;
     }
 

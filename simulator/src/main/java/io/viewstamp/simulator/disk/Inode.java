@@ -1,8 +1,7 @@
 package io.viewstamp.simulator.disk;
 
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /** The content of one file in the page cache, and how the disk differs from it. */
@@ -13,11 +12,14 @@ final class Inode {
     private int sizeBytes;
     private int durableSizeBytes;
 
-    /** By sector index, what the disk holds for sectors that the next sync writes. */
-    private final Map<Integer, byte[]> dirtySectors = new TreeMap<>();
+    /** The indexes of the sectors that the next sync writes. */
+    private final BitSet dirtySectors = new BitSet();
 
-    /** The same for sectors whose sync failed. As in Linux, they stay readable, and no later sync writes them. */
-    private final Map<Integer, byte[]> droppedSectors = new TreeMap<>();
+    /** The sectors whose sync failed. As in Linux, they stay readable, and no later sync writes them. */
+    private final BitSet droppedSectors = new BitSet();
+
+    /** What the disk holds; valid only for dirty and dropped sectors. */
+    private byte[] durableContent = new byte[0];
 
     int getSizeBytes() {
         return sizeBytes;
@@ -33,11 +35,15 @@ final class Inode {
             int capacity = Math.ceilDiv(endPosition, SECTOR_SIZE_BYTES) * SECTOR_SIZE_BYTES;
             content = Arrays.copyOf(content, Math.max(capacity, 2 * content.length));
         }
+        if (durableContent.length < content.length) {
+            durableContent = Arrays.copyOf(durableContent, content.length);
+        }
         for (int index = position / SECTOR_SIZE_BYTES; index * SECTOR_SIZE_BYTES < endPosition; index++) {
-            byte[] dropped = droppedSectors.remove(index);
-            int start = index * SECTOR_SIZE_BYTES;
-            dirtySectors.putIfAbsent(
-                    index, dropped != null ? dropped : Arrays.copyOfRange(content, start, start + SECTOR_SIZE_BYTES));
+            if (!dirtySectors.get(index) && !droppedSectors.get(index)) {
+                copySector(index, content, durableContent);
+            }
+            dirtySectors.set(index);
+            droppedSectors.clear(index);
         }
         System.arraycopy(source, offset, content, position, length);
         sizeBytes = Math.max(sizeBytes, endPosition);
@@ -49,19 +55,22 @@ final class Inode {
     }
 
     void failSync() {
-        droppedSectors.putAll(dirtySectors);
+        droppedSectors.or(dirtySectors);
         dirtySectors.clear();
     }
 
     /** Keeps none, all or a random subset of the unsynced sectors. */
     void losePower(RandomGenerator random) {
         int lossPercent = 50 * random.nextInt(3);
-        dirtySectors.values().removeIf(_ -> random.nextInt(100) >= lossPercent);
-        failSync();
-        droppedSectors.forEach(
-                (index, sector) -> System.arraycopy(sector, 0, content, index * SECTOR_SIZE_BYTES, sector.length));
+        dirtySectors.stream().filter(_ -> random.nextInt(100) < lossPercent).forEach(droppedSectors::set);
+        dirtySectors.clear();
+        droppedSectors.stream().forEach(index -> copySector(index, durableContent, content));
         droppedSectors.clear();
         truncate(random.nextBoolean() ? sizeBytes : random.nextInt(durableSizeBytes, sizeBytes + 1));
+    }
+
+    private static void copySector(int index, byte[] source, byte[] target) {
+        System.arraycopy(source, index * SECTOR_SIZE_BYTES, target, index * SECTOR_SIZE_BYTES, SECTOR_SIZE_BYTES);
     }
 
     void truncate(int newSizeBytes) {

@@ -19,13 +19,20 @@ import java.util.Map;
 final class Recorder {
     private final Scheduler scheduler;
     private final List<Operation> operations = new ArrayList<>();
-    private final Map<Grant, Integer> leadershipIndexes = new HashMap<>();
-    private final Map<Election, Long> lastLedNanos = new HashMap<>();
+    private final Map<Grant, LeadershipInterval> intervalsByGrant = new HashMap<>();
     private long lastSequence;
 
     private record Grant(String client, String namespace, FencingToken token) {}
 
-    private record Election(String namespace, String name) {}
+    /** The time for which a client has considered itself the holder of one grant. */
+    private static final class LeadershipInterval {
+        private final int operationIndex;
+        private long endNanos;
+
+        private LeadershipInterval(int operationIndex) {
+            this.operationIndex = operationIndex;
+        }
+    }
 
     /** The operations of one request, whose outcome is unknown until it is completed. */
     final class Invocation {
@@ -78,21 +85,27 @@ final class Recorder {
     /** Records that {@code client} considers itself the leader now, which extends the interval of that grant. */
     void recordLeadership(String client, String namespace, FencingToken token) {
         long nowNanos = scheduler.getNowNanos();
-        int index = leadershipIndexes.computeIfAbsent(new Grant(client, namespace, token), _ -> {
+        LeadershipInterval interval = intervalsByGrant.computeIfAbsent(new Grant(client, namespace, token), _ -> {
             Call call = Call.lead(token.election(), token.token());
             operations.add(Operation.invoke(client, namespace, 0, call, nowNanos, nowNanos));
             scheduler.printTrace(client + " leads " + namespace + " " + token);
-            return operations.size() - 1;
+            return new LeadershipInterval(operations.size() - 1);
         });
-        operations.set(index, operations.get(index).complete(Outcome.OK, Result.NONE, nowNanos));
-        lastLedNanos.put(new Election(namespace, token.election()), nowNanos);
+        interval.endNanos = nowNanos;
     }
 
     boolean hasLeaderSince(String namespace, String election, long startNanos) {
-        return lastLedNanos.getOrDefault(new Election(namespace, election), -1L) >= startNanos;
+        return intervalsByGrant.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().endNanos >= startNanos
+                        && entry.getKey().namespace.equals(namespace)
+                        && entry.getKey().token.election().equals(election));
     }
 
     History createHistory() {
+        for (LeadershipInterval interval : intervalsByGrant.values()) {
+            Operation operation = operations.get(interval.operationIndex);
+            operations.set(interval.operationIndex, operation.complete(Outcome.OK, Result.NONE, interval.endNanos));
+        }
         MemoryHistory history = new MemoryHistory();
         for (Operation operation : operations) {
             history.add(operation);
