@@ -28,6 +28,14 @@ node was rejected without building it: views differ exactly while moves are runn
 
 **Limit.** Balancing moves only backups, so a large replica stays on a heavy node while it is the primary.
 
+## Moves in a degraded group
+
+The replica does not remove a caught-up member while a remaining one lags
+([replication-protocol.md](replication-protocol.md#when-a-reconfiguration-may-be-proposed)). A group has one move at a time, with a
+timeout of 5 minutes, so a step that the replica holds would block the repair that releases it. The planner therefore applies the
+same rule, and abandons a started step of that kind when a remaining member becomes unreachable. Both use the replica's list of
+caught-up backups: with gossip's view, the planner could choose a step that the replica never accepts.
+
 ## Wide scatter or few peers
 
 Fewer peers per node mean larger batches and fewer heartbeats, but concentrate the effect of a failure. Cells are the extreme: a group

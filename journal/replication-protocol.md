@@ -54,6 +54,28 @@ its log recovers again in the next epoch (`memberThatRecoveredInTheOldEpochRecov
 **Timers run on ticks, capped at 100 ms a step.** A replica that resumes from a pause would otherwise time out before it
 has read the answers that wait in its sockets.
 
+## When a reconfiguration may be proposed
+
+A quorum of the next configuration, learners included, had to sync a no-op. [The simulator](simulator.md) found two ways in which
+that gave up a working member and left the group without a quorum. A learner proves only its link to the primary, which is of no use
+once the primary's disk has stalled. And two of three are a quorum, so five members shrank to three of which one had failed.
+
+| Option | Verdict |
+|---|---|
+| Learners prove their links to all members | Not built. It needs new messages, and does not cover shrinking. |
+| All next members sync if a responsive member leaves, and a quorum otherwise | Growth removes nobody, yet a primary with a stalled disk can add two learners that the backups then need for a view change (`primaryWithAStalledDiskDoesNotGrowItsGroup`). |
+| All next members sync, unless only failed members leave | A group with a failed member could not grow. |
+| **Every remaining member that looks caught up syncs, the primary too, and the no-op commits. If a caught-up member leaves, all the others must be caught up.** | Chosen. Repair still needs only a quorum. An undetected failure delays a change until it is detected, for at most 3 s of silence. |
+
+My first version did not require the commit. A primary that receives nothing takes both backups for failed, is a quorum with its learner,
+and its proposal still reaches the backups (`primaryThatReceivesNothingFromItsBackupsDoesNotReplaceOne`).
+
+Learners do not sync the no-op: they fetch only committed entries, and report what they have executed. One that failed in the last
+500 ms can still join. After a swap the remaining members are a quorum without it. Growth with a failed member needs one of its two.
+
+Three scripted tests reached their state through a proposal that a remaining backup had not acknowledged. They now let the no-op
+through and drop what follows. No assertion was removed. That change has had no second reader.
+
 ## Random schedules
 
 `RandomScheduleTest` reorders, duplicates and delays any message, across restarts and epochs, which TCP in the whole-node

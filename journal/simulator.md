@@ -134,10 +134,50 @@ skipped progress checks after a reconfiguration.
   reconfiguration more than 100 ms after the injection, and failed afterwards. Its fault now starts at its first failed
   write, so the 100 ms count from then, and until then it does not count as faulty. The final reads can be skipped for the
   same reason. This change followed the failures, and **has had no second reader**.
-- **127533255 (open).** 133 ms after the faults, a group of five replaced a healthy member with a learner. The primary's disk was
+- **127533255 (product).** 133 ms after the faults, a group of five replaced a healthy member with a learner. The primary's disk was
   stalled and one backup was paused, both still undetected, and the learner was cut off from the two healthy backups but not
   from the primary. The three that were left could not change the view, and the group served nothing while the faults
-  lasted. The no-op before a reconfiguration proves only the links to the primary. Neither the product nor the check was changed.
+  lasted. The no-op before a reconfiguration proves only the links to the primary.
+- **75122738 (product, besides the check).** A group shrank from five members to three, one of which had been unreachable for
+  0.6 s. That left no margin, and the next failure stopped the group.
 
-**Open.** In 75122738 a group shrank from five members to three, one of which had been unreachable for 0.6 s. That left no
-margin, and the next failure stopped the group.
+0dc7957 fixes the last two ([replication-protocol.md](replication-protocol.md#when-a-reconfiguration-may-be-proposed)), and
+changes no check. Seed 127533255 and the seeds 1,000 to 4,999 pass with it. One of those counted
+`liveness.majority_lost_by_reconfiguration`, so that exemption is still in use: members can fail after they have synced the no-op.
+
+## The cost of a seed
+
+A million seeds on one machine take about 55 CPU-hours. The aim was a seed several times cheaper with the same events. **It was
+missed: the gain is 17%.**
+
+I expected a hot spot in the simulator. JFR shows none: with library calls included, no method of ours has more than 1.9% of the
+samples. The event queue has 4%, sampling of leaders 3%, the simulated disk 2%, and replica ticks 9%.
+Most of the rest is production code that handles messages. A seed allocates about 95 MB.
+
+The JVMs of a comparison ran at the same time, with three threads each, and started each batch of 150 seeds together. The machine was
+saturated by other work, so only ratios count. The figures cover six batches after two for warm-up. In all eight, the sum over the
+seeds' trace hashes and counters was the same for every row.
+
+| Version | CPU ms per seed | Ratio; its range over batches | MB allocated per seed |
+|---|---|---|---|
+| G1 with a 63 GB limit, hence without compressed references | 200 | 1 | 97 |
+| Parallel collector, huge pages and a 12 GB heap (`simulator.options`) | 171 | 0.85; 0.73-1.07 | 79 |
+| And five changes of code | 165 | 0.83; 0.72-0.98 | 70 |
+
+Together the changes of code gain 3%, which is within the noise, so none was timed alone. Their shares before the change:
+
+| Change | Samples | Allocation |
+|---|---|---|
+| Bit sets instead of tree maps for the dirty sectors of `Inode` | 1.7% | 3.9% |
+| `Recorder` completes a leader's interval once, not at every sample | 1.9% | about 2% |
+| `ReplicaContext` keeps the list of other members for an epoch | 1.0% | 1.9% |
+| The scratch buffer of `Loop` grows on demand | 0.9% | 4.4% |
+| `RemoteText` compiles its pattern once | 0.4% | 0.7% |
+
+| Rejected | Result |
+|---|---|
+| A young generation of 256 MB under the 63 GB limit | Finished seeds filled the old generation. After 13 minutes the collector took about a quarter of the CPU time, 10% to scan cards. |
+| Only the C1 compiler | 677 ms in the seeds' threads against 435, in the first batch |
+| `FreqInlineSize=60`, `InlineSmallCode=600` | The first batch costs 35% less, the fourth and fifth the same |
+| `AllocatePrefetchInstr=3`, `AllocatePrefetchDistance=512`, `AllocateInstancePrefetchLines=2` | Ratio 0.99 |
+| `TypeProfileLevel=222` without compact object headers | Ratio 1.01 |
