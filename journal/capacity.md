@@ -190,7 +190,7 @@ cheaper, but reports the better of two.
 
 Three runs of 9561d9b, alternating with `baseline`, gave 442,000 to 570,000 ops/s at p99 10 ms against 97,000 to 121,000, and
 1,089,000 to 1,257,000 saturated ([peers.md](peers.md#second-comparison)). That is below the sweeps' best runs. The build also
-has the compiler options of [failover.md](failover.md), whose cost on this workload was not measured. `capacity-single` rose from
+has the compiler options of [failover.md](failover.md), whose cost is [below](#the-cost-of-the-compiler-options). `capacity-single` rose from
 135,000 to 293,000 at the limit; its saturated rate did not rise, so the lookup cache shows no gain end to end.
 
 Saturated, an operation costs 7.9 to 8.9 µs of server CPU, against 11.7 in the first round and a roofline of about 4. A profile
@@ -216,3 +216,42 @@ about 85% busy, so even the saturated rate is below the target of 1,450,000. At 
 Not built: executing reads and puts from their bytes, without protobuf objects; connections on the loop of their group, which
 would remove two hand-overs from two thirds of the requests; reads of one namespace on several loops, since one loop limits
 `capacity-single`.
+
+## The cost of the compiler options
+
+Nodes run with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` for the sake of [failover](failover.md). At 68be89b they alternated
+with the JVM's defaults of 100 and 4, set by `--node-jvm-option`, after 100 GB of the VM's memory had been touched. The generators kept 0.
+Each row is two runs: `bench capacity --warm-up 20s --duration 10s`, stopped after its saturated step and so without a history check, and
+`bench capacity --rate 400000 --warm-up 24s --duration 10s`. No operation failed, and the latter had no view change or violation.
+
+| Trap limits | Saturated ops/s | Node cores there | At 400,000 ops/s: node cores | Read p50, p99 (ms) | Write p50, p99 (ms) |
+|---|---|---|---|---|---|
+| 0, 0 | 1,190,000 | 9.6 | 9.27 | 2.2, 12.1 | 3.0, 12.6 |
+| 100, 4 | 1,370,000 | 9.8 | 8.90 | 1.7, 8.4 | 2.5, 10.0 |
+| 0, 0 | 1,297,000 | 9.7 | 9.02 | 2.0, 7.8 | 2.7, 9.4 |
+| 100, 4 | 1,512,000 | 9.7 | 8.66 | 1.7, 7.3 | 2.4, 8.3 |
+| 0, 0 | 1,249,000 | 9.7 | 9.07 | 1.9, 8.2 | 2.6, 10.1 |
+| 100, 4 | 1,413,000 | 9.7 | 8.85 | 1.7, 8.8 | 2.4, 12.0 |
+
+**The options cost 13%, 14% and 12% of the saturated rate,** and the ranges do not overlap. At the fixed rate they cost 2% to 4% more CPU
+and 0.2 to 0.5 ms of the p50; the ranges of the p99 overlap. The rate at p99 10 ms was not searched. The options stay, because failover
+matters more than throughput, although their gain there rests on single runs.
+
+## G1 against ZGC on `forlane`
+
+The guess was that G1's pauses cause much of `forlane`'s p99: in 12 s the 60 nodes paused 170 to 194 times, for a median of 15 ms and at
+most 31 to 61 ms. `bench forlane --duration 15s [--node-jvm-option=-XX:+UseZGC]` ran alternately at 68be89b, with `-Xlog:gc` and a maximum
+heap of 1 GB, on another VM with touched memory. All runs held 145,000 ops/s with no failed operation, view change, expired session or
+violation, and ZGC logged no allocation stall. "Host delay" is how long the VM's cores waited for the host's, in total over the run.
+
+| Collector | Read p50, p99, p99.9 (ms) | Write p50, p99 (ms) | Node, generator cores | Machine's used memory (GiB) | Host delay (s) |
+|---|---|---|---|---|---|
+| G1 | 18.0, 56, 82 | 30.2, 80 | 16.0, 6.9 | 44 | 172 |
+| ZGC | 12.9, 41, 67 | 20.0, 57 | 17.4, 6.8 | 66 | 12 |
+| G1 | 11.1, 36, 76 | 17.3, 47 | 17.9, 7.0 | 44 | 2 |
+| ZGC | 12.5, 43, 91 | 19.3, 57 | 18.3, 7.0 | 67 | 2 |
+| G1 | 11.6, 36, 68 | 18.2, 48 | 17.7, 7.0 | 45 | 2 |
+| ZGC | 15.7, 48, 89 | 24.3, 65 | 17.4, 7.0 | 67 | 7 |
+
+**G1 stays.** ZGC's read p99 was 0.74, 1.20 and 1.32 times G1's, so it was lower only beside the run that the host disturbed, and it needs
+22 GiB more memory. On this saturated machine, removing the nodes' pauses does not lower the p99.

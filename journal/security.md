@@ -44,10 +44,37 @@ all namespaces, so they skip the look-up of the group's name.
 ## Cost on idle machines
 
 `bench forlane-small --warm-up 60s --duration 30s` at fcc98fd on three 8-core VMs, each first without and then with `--tls`.
-All held the full rate without a failure. The full `forlane` was not run with TLS, because it saturates its machine without it.
+All held the full rate without a failure.
 
 | VM | Node cores | Read p50 (ms) | Read p99 (ms) |
 |---|---|---|---|
 | 1 | 4.0, 4.9 | 4.6, 9.9 | 24, 102 |
 | 2 | 4.4, 5.4 | 1.5, 6.1 | 13, 35 |
 | 3 | 4.1, 5.2 | 3.2, 6.0 | 21, 35 |
+
+## Cost on the full workload
+
+`bench forlane --duration 15s [--tls]` at 68be89b on an otherwise idle 32-core VM (AMD EPYC), after 100 GB of its memory had been touched.
+The rows are in the order of the runs. All held 145,000 ops/s with no failed operation, view change, expired session or violation.
+"Host delay" is how long the VM's cores waited for the host's, in total over the run.
+
+| Run | Read p50, p99, max (ms) | Write p50, p99 (ms) | Node, generator cores | Connecting the workers (s) | Host delay (s) |
+|---|---|---|---|---|---|
+| Plaintext | 19.2, 85, 465 | 29.0, 100 | 16.6, 7.0 | 17 | 124 |
+| TLS | 27.2, 159, 1,902 | 40.2, 175 | 18.3, 8.5 | 57 | 4 |
+| Plaintext | 12.4, 36, 101 | 19.7, 50 | 18.1, 7.2 | 13 | 2 |
+| TLS | 21.3, 112, 759 | 31.8, 127 | 18.3, 8.3 | 45 | 1 |
+| Plaintext | 9.4, 31, 97 | 14.7, 39 | 18.2, 7.0 | 12 | 1 |
+| TLS | 17.4, 85, 224 | 26.1, 100 | 18.3, 8.1 | 43 | 1 |
+
+- **TLS multiplies the read p99 by 1.9, 3.1 and 2.7,** and the p50 by 1.4, 1.7 and 1.8. The host disturbed the first plaintext run, so
+  the first ratio is probably too low.
+- **The nodes' cores do not show the cost,** since the machine is saturated either way. The likely reason is that loops which wait for a
+  core run larger batches ([forlane.md](forlane.md)). In the last two pairs the replica loops used 13.5 cores against 13.2-13.3, and
+  the WAL threads 1.9-2.1 against 2.6-3.1.
+- **The guess about handshakes does not explain this tail.** In 12 s of each TLS run's measured time, the machine opened less than one
+  connection a second, and the handshake threads used less than 0.1 cores.
+- The machine's used memory was 49-50 GiB against 43-44.
+
+Not measured: a failover with TLS at this size. It makes about 4,000 clients open connections ([failover.md](failover.md)), and connecting
+took 3.4 to 3.6 times as long here.
