@@ -87,7 +87,7 @@ final class StartupTraining {
             namespace.put("key", "after the failover");
             startNode(directory.resolve("second"), addresses, primaryIndex);
             while (!getGroup(client).getMembersList().stream()
-                    .allMatch(member -> member.getStatus().equals("normal"))) {
+                    .allMatch(member -> member.getStatus().equals("normal") && !member.getLoading())) {
                 Thread.sleep(POLL_INTERVAL);
             }
         }

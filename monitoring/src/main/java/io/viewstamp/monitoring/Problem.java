@@ -98,7 +98,7 @@ record Problem(boolean outage, String title, String explanation, String command)
                     problems.add(new Problem(
                             false,
                             "Node " + node.getName() + " has " + Html.formatCount(impaired.size(), "replica")
-                                    + " not in normal status",
+                                    + " loading or not in normal status",
                             "Groups: " + formatNames(impaired) + ". Restart no other node until this has ended.",
                             ""));
                 }
@@ -107,7 +107,7 @@ record Problem(boolean outage, String title, String explanation, String command)
     }
 
     static boolean isNormal(MemberStatus member) {
-        return member.getStatus().equals("normal");
+        return member.getStatus().equals("normal") && !member.getLoading();
     }
 
     private static String formatNames(List<String> names) {

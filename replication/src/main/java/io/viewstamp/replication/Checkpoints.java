@@ -33,8 +33,8 @@ public interface Checkpoints {
         void write(byte[] chunk, Runnable onWritten);
 
         /**
-         * Syncs and verifies the file and loads its state off the event loop. The callback receives an action that
-         * replaces the state machine with that state in constant time, or null if verification failed.
+         * Syncs and verifies the file off the event loop. The callback receives an action that replaces the state
+         * machine with the file's state in constant time, or null if verification failed.
          */
         void finish(Consumer<@Nullable Runnable> callback);
 

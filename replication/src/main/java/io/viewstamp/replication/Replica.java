@@ -2,6 +2,7 @@ package io.viewstamp.replication;
 
 import java.util.List;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /** One member of one group. All methods run on one thread, and never from within a call to the host. */
 public interface Replica {
@@ -58,6 +59,9 @@ public interface Replica {
 
     /** Returns the highest op-number that was passed to the host or covered by an installed checkpoint. */
     long getCommitNumber();
+
+    /** Returns the command at {@code opNumber}, which is above the latest checkpoint; null for a protocol entry. */
+    byte @Nullable [] findCommand(long opNumber);
 
     /** Returns the commands after the commit number, ordered by op-number, for a forced recovery. */
     NavigableMap<Long, byte[]> getUncommittedCommands();

@@ -4,6 +4,7 @@ import io.viewstamp.replication.Metadata.Mode;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica}: its start modes, and the entry points that drive the current role. */
 public final class ViewstampedReplica implements Replica {
@@ -229,12 +230,18 @@ public final class ViewstampedReplica implements Replica {
     }
 
     @Override
+    public byte @Nullable [] findCommand(long opNumber) {
+        byte[] entry = state.log.getEntry(opNumber);
+        return LogEntries.isCommand(entry) ? entry : null;
+    }
+
+    @Override
     public NavigableMap<Long, byte[]> getUncommittedCommands() {
         var commands = new TreeMap<Long, byte[]>();
         for (long opNumber = state.getCommitNumber() + 1; opNumber <= state.getOpNumber(); opNumber++) {
-            byte[] entry = state.log.getEntry(opNumber);
-            if (LogEntries.isCommand(entry)) {
-                commands.put(opNumber, entry);
+            byte[] command = findCommand(opNumber);
+            if (command != null) {
+                commands.put(opNumber, command);
             }
         }
         return commands;

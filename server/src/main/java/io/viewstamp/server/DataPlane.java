@@ -87,6 +87,6 @@ public interface DataPlane {
     /** Handles a unary group request on this node with a node's rights. The callback runs exactly once. */
     void callLocalGroup(Request request, Consumer<Response> callback);
 
-    /** A local replica and the counters of its namespace. */
-    record HostedReplica(long groupId, ReplicaReport report, NamespaceInfo info) {}
+    /** A local replica and the counters of its namespace, which are empty while its state is {@code loading}. */
+    record HostedReplica(long groupId, ReplicaReport report, boolean loading, NamespaceInfo info) {}
 }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.simulator.disk.Mount;
 import io.viewstamp.simulator.disk.SimulatedDisk;
+import io.viewstamp.simulator.disk.StoredCheckpoints;
 import io.viewstamp.simulator.fuzz.FuzzInput;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,9 +60,7 @@ public final class DataDirectoryFuzzer implements StorageListener {
                         group.checkpointOpNumber(), group.entries().size());
                 assertThat(group.checkpointOpNumber()).isNotNegative();
 
-                if (group.checkpointOpNumber() != 0) {
-                    storage.readCheckpoint(group.groupId(), InputStream::readAllBytes);
-                }
+                StoredCheckpoints.readContent(storage, group);
                 logs.add(group.groupId() + " " + group.condition() + " " + opNumber + " " + group.commitNumber());
             }
         }

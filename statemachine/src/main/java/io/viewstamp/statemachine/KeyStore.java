@@ -74,6 +74,12 @@ final class KeyStore {
         return keys == null ? List.of() : keys;
     }
 
+    /** Fills an empty store with {@code sortedRecords}, whose keys strictly increase. */
+    void loadSorted(List<byte[]> sortedRecords) {
+        tree.loadSorted(sortedRecords);
+        sortedRecords.forEach(record -> updateIndexes(null, record));
+    }
+
     /** Stores a record without a change in the history. */
     void load(byte[] record) {
         updateIndexes(tree.put(Records.copyKey(record), record), record);

@@ -1,8 +1,11 @@
 package io.viewstamp.statemachine;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +170,40 @@ final class KeyTree {
         return copy;
     }
 
+    /** Fills an empty tree with {@code sortedRecords}, whose keys strictly increase, without a search per record. */
+    void loadSorted(List<byte[]> sortedRecords) {
+        List<Node> level = new ArrayList<>();
+        for (int start = 0; start < sortedRecords.size(); start += MERGED_NODE_MAX_SIZE) {
+            Node leaf = new Node(generation, true);
+            leaf.recordCount = Math.min(MERGED_NODE_MAX_SIZE, sortedRecords.size() - start);
+            for (; leaf.size < leaf.recordCount; leaf.size++) {
+                leaf.records[leaf.size] = sortedRecords.get(start + leaf.size);
+            }
+            leaf.rebuildHeads();
+            level.add(leaf);
+        }
+        while (level.size() > 1) {
+            level = level.stream()
+                    .gather(Gatherers.windowFixed(MERGED_NODE_MAX_SIZE))
+                    .map(this::createParent)
+                    .toList();
+        }
+        if (!level.isEmpty()) {
+            root = level.getFirst();
+            lookupCache = new byte[Math.min(HashCommon.nextPowerOfTwo(root.recordCount), MAX_CACHE_SLOT_COUNT)][];
+        }
+    }
+
+    private Node createParent(List<Node> children) {
+        Node parent = new Node(generation, false);
+        for (Node child : children) {
+            parent.insertSlot(parent.size, Records.encodeTombstone(child.records[0], 0));
+            parent.children[parent.size - 1] = child;
+            parent.recordCount += child.recordCount;
+        }
+        return parent;
+    }
+
     int getRecordCount() {
         return root.recordCount;
     }
@@ -206,12 +243,8 @@ final class KeyTree {
         }
         lookupCache[getCacheSlot(key)] = null;
         if (root.size == NODE_CAPACITY) {
-            Node parent = new Node(generation, false);
-            parent.insertSlot(0, Records.encodeTombstone(root.records[0], 0));
-            parent.children[0] = root;
-            parent.recordCount = root.recordCount;
-            splitChild(parent, 0);
-            root = parent;
+            root = createParent(List.of(root));
+            splitChild(root, 0);
         }
         return previous;
     }

@@ -97,9 +97,7 @@ final class NamespaceSnapshot implements Snapshot {
         NamespaceState state = restoreHeader(header);
         long revision = decoder.readInt64();
         state.keys.setRevisions(revision, decoder.readInt64());
-        for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
-            state.keys.load(readRecord(decoder));
-        }
+        state.keys.loadSorted(readCurrentRecords(decoder));
         readHistory(decoder, state.keys);
         return state;
     }
@@ -122,6 +120,18 @@ final class NamespaceSnapshot implements Snapshot {
         }
         state.effects.clear();
         return state;
+    }
+
+    private static List<byte[]> readCurrentRecords(CodedInputStream decoder) throws IOException {
+        List<byte[]> records = new ArrayList<>();
+        for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
+            byte[] record = readRecord(decoder);
+            if (!records.isEmpty() && Records.compareKeys(records.getLast(), record) >= 0) {
+                throw new IOException("the snapshot's record at index=" + records.size() + " is out of key order");
+            }
+            records.add(record);
+        }
+        return records;
     }
 
     private static void readHistory(CodedInputStream decoder, KeyStore keys) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -37,6 +38,10 @@ final class CheckpointStore {
 
     void execute(TaskRunner.Task task) {
         tasks.executeInBackground(task);
+    }
+
+    void execute(Executor executor, TaskRunner.Task task) {
+        tasks.execute(executor, task);
     }
 
     CheckpointFile allocateFile(long groupId, long opNumber) {
@@ -104,18 +109,25 @@ final class CheckpointStore {
     <T> @Nullable T finishAndLoad(CheckpointFile file, CheckpointLoader<T> loader) throws IOException {
         finishFile(file);
         try {
-            if (CheckpointFormat.verifyFile(directory, file)) {
-                return load(file, loader);
-            }
-            LOG.warn("Received {} has a wrong checksum or header", file);
-        } catch (IOException e) {
+            return verifyAndLoad(file, loader);
+        } catch (StorageRefusedException e) {
             LOG.warn("Cannot load received {}", file, e);
+            return null;
         }
-        return null;
     }
 
-    <T> T load(CheckpointFile file, CheckpointLoader<T> loader) throws IOException {
-        return CheckpointFormat.loadContent(directory, file, loader);
+    /** Returns null if the file is damaged or {@code loader} rejects its content. */
+    <T> @Nullable T verifyAndLoad(CheckpointFile file, CheckpointLoader<T> loader) throws IOException {
+        if (!CheckpointFormat.verifyFile(directory, file)) {
+            LOG.warn("{} has a wrong checksum or header", file);
+            return null;
+        }
+        try {
+            return CheckpointFormat.loadContent(directory, file, loader);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot load {}: {}", file, e.toString());
+            return null;
+        }
     }
 
     void preserveDamaged(CheckpointFile file) throws IOException {

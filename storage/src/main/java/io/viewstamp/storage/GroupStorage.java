@@ -104,12 +104,19 @@ public final class GroupStorage {
         return new CheckpointReader(store, getCheckpoint(opNumber), groupExecutor);
     }
 
-    /** Decodes a checkpoint in the background. If that fails, so does the storage, and the callback does not run. */
-    public <T> void loadCheckpoint(long opNumber, CheckpointLoader<T> loader, Consumer<T> callback) {
+    /**
+     * Verifies and decodes a checkpoint on {@code executor}. The callback receives null if the file is invalid, which
+     * is then kept in the damaged subdirectory. On an I/O error the storage fails, and the callback does not run.
+     */
+    public <T> void loadCheckpoint(
+            long opNumber, Executor executor, CheckpointLoader<T> loader, Consumer<@Nullable T> callback) {
         CheckpointFile file = getCheckpoint(opNumber);
         file.retain();
-        store.execute(() -> {
-            T content = store.load(file, loader);
+        store.execute(executor, () -> {
+            T content = store.verifyAndLoad(file, loader);
+            if (content == null) {
+                store.preserveDamaged(file);
+            }
             store.release(file);
             groupExecutor.execute(() -> callback.accept(content));
         });

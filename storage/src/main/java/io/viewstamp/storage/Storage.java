@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
- * One node's data directory. Thread-safe. Only {@link #open}, {@link #readCheckpoint} and {@link #close} block. All
+ * One node's data directory. Thread-safe. Only {@link #open} and {@link #close} block. All
  * writes share one increasing write sequence, are atomic, and become durable in that order. After a failure, writes
  * are discarded.
  */
@@ -87,23 +87,6 @@ public final class Storage implements Closeable {
             resource.close();
         } catch (IOException e) {
             failure.addSuppressed(e);
-        }
-    }
-
-    /**
-     * Loads the checkpoint of a {@link StoredGroup} whose {@code checkpointOpNumber} is not 0, on the calling thread.
-     * Call it before the group's first write. A file that fails to load is kept in the damaged subdirectory.
-     */
-    public <T> T readCheckpoint(long groupId, CheckpointLoader<T> loader) throws IOException {
-        CheckpointFile file = storedCheckpoints.get(groupId);
-        if (file == null) {
-            throw new IllegalArgumentException("groupId=" + groupId + " has no stored checkpoint");
-        }
-        try {
-            return checkpoints.load(file, loader);
-        } catch (IOException | RuntimeException e) {
-            checkpoints.preserveDamaged(file);
-            throw e;
         }
     }
 

@@ -58,7 +58,7 @@ final class TaskRunner {
         }
     }
 
-    private void execute(Executor executor, Task task) {
+    void execute(Executor executor, Task task) {
         try {
             executor.execute(() -> runTask(task));
         } catch (RejectedExecutionException e) {

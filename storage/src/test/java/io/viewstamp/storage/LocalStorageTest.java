@@ -153,7 +153,10 @@ class LocalStorageTest implements StorageListener {
             assertThat(listFiles(dataPath, "checkpoint-")).hasSize(1);
         }
         try (Storage storage = openStorage("a", false).storage()) {
-            assertThat(storage.readCheckpoint(1, InputStream::readAllBytes)).isEqualTo(content);
+            List<byte[]> reopened = new ArrayList<>();
+            storage.openGroup(1, Runnable::run)
+                    .loadCheckpoint(5, Runnable::run, InputStream::readAllBytes, reopened::add);
+            assertThat(reopened).containsExactly(content);
         }
     }
 

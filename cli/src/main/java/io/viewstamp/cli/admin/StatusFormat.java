@@ -51,13 +51,18 @@ final class StatusFormat {
         return String.join("\n\n", sections);
     }
 
+    private static String formatMember(MemberStatus member) {
+        if (!member.getStatus().equals("normal")) {
+            return member.getNode() + "(" + member.getStatus() + ")";
+        }
+        return member.getNode() + (member.getLoading() ? "(loading)" : "");
+    }
+
     private static String formatGroups(List<NamespaceStatus> groups) {
         Table table = new Table("NAMESPACE", "SERVING", "EPOCH", "VIEW", "PRIMARY", "BYTES", "MEMBERS");
         for (NamespaceStatus group : groups) {
             String members = group.getMembersList().stream()
-                    .map(member -> member.getStatus().equals("normal")
-                            ? member.getNode()
-                            : member.getNode() + "(" + member.getStatus() + ")")
+                    .map(StatusFormat::formatMember)
                     .collect(Collectors.joining(","));
             table.addRow(
                     group.getName(),
@@ -116,6 +121,7 @@ final class StatusFormat {
             members.addObject()
                     .put("node", member.getNode())
                     .put("status", member.getStatus())
+                    .put("loading", member.getLoading())
                     .put("epoch", member.getEpoch())
                     .put("view", member.getView())
                     .put("op_number", member.getOpNumber())

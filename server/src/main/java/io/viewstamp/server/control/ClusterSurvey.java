@@ -90,6 +90,7 @@ final class ClusterSurvey {
                 .setStateLost(report.stateLost())
                 .addAllDeclaredLost(report.declaredLost())
                 .addAllCaughtUpBackups(report.caughtUpBackups())
+                .setLoading(replica.loading())
                 .setInfo(replica.info())
                 .build();
     }

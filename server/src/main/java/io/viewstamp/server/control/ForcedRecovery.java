@@ -143,6 +143,11 @@ final class ForcedRecovery {
                     throw createServingFailure(group, node);
                 }
                 if (replica.getOpNumber() >= minOpNumber) {
+                    if (replica.getLoading()) {
+                        throw new ControlException(
+                                FailureCode.UNAVAILABLE,
+                                "node " + node + " is still loading the state of namespace " + group.namespace());
+                    }
                     survivors.add(new Survivor(
                             node,
                             replica.getEpoch(),

@@ -85,6 +85,7 @@ final class GroupHealth {
             case TRANSITIONING, RETIRING, RETIRED, UNRECOGNIZED -> "transitioning";
         };
         return member.setStatus(status)
+                .setLoading(replica.getLoading())
                 .setOpNumber(replica.getOpNumber())
                 .setCommitNumber(replica.getCommitNumber())
                 .setEpoch(replica.getEpoch())

@@ -83,6 +83,9 @@ final class HealthCheck {
         if (local.getStatus() != ReplicaState.Status.NORMAL) {
             return "has the status " + local.getStatus().name().toLowerCase(Locale.ROOT);
         }
+        if (local.getLoading()) {
+            return "is loading its state";
+        }
         if (primary == null) {
             return "has no serving primary";
         }

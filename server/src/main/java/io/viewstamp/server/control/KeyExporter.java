@@ -43,7 +43,7 @@ final class KeyExporter {
         context.scheduler().schedule(IDLE_TIMEOUT_MILLIS, () -> releaseIfIdle(targetId, pageCount));
         return export.state.thenApply(state -> {
             List<KeyValue> page = state.orElseThrow(
-                            () -> createFailure("has no replica of group " + request.getGroupId()))
+                            () -> createFailure("has no loaded replica of group " + request.getGroupId()))
                     .exportKeys(request.getFromKey(), PAGE_BYTES);
             if (page.isEmpty()) {
                 exportsByTargetId.remove(targetId);

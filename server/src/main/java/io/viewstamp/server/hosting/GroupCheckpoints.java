@@ -23,6 +23,7 @@ final class GroupCheckpoints implements Checkpoints {
     private final GroupStorage storage;
     private final GroupLog log;
     private boolean writing;
+    private boolean immediateLoadingRequired;
     private long measuredOpNumber;
     private long checkpointBytes;
 
@@ -131,9 +132,22 @@ final class GroupCheckpoints implements Checkpoints {
         };
     }
 
+    /** Called after a checkpoint proved invalid, since the source may send the same one again. */
+    void requireImmediateLoading() {
+        immediateLoadingRequired = true;
+    }
+
+    /** A learner loads before it installs, so that no member is replaced by one that cannot decode the state. */
     @Override
     public Receiver openReceiver(long opNumber) {
-        CheckpointReceiver<GroupService> receiver = storage.openReceiver(opNumber, group::loadService);
+        boolean deferred = group.isRecovering() && !immediateLoadingRequired;
+        CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
+            if (deferred) {
+                return () -> group.deferLoading(opNumber);
+            }
+            GroupService service = group.loadService(content);
+            return () -> group.setService(service);
+        });
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
         return new Receiver() {
             @Override
@@ -143,12 +157,12 @@ final class GroupCheckpoints implements Checkpoints {
 
             @Override
             public void finish(Consumer<@Nullable Runnable> callback) {
-                receiver.finish(service -> callbackRunner.accept(() -> callback.accept(
-                        service == null
+                receiver.finish(replaceState -> callbackRunner.accept(() -> callback.accept(
+                        replaceState == null
                                 ? null
                                 : () -> {
                                     receiver.accept();
-                                    group.setService(service);
+                                    replaceState.run();
                                 })));
             }
 

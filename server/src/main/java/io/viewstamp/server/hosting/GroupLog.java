@@ -62,6 +62,11 @@ final class GroupLog implements ReplicaStorage {
         return new StoredReplica(condition, metadata, checkpointOpNumber, allEntries, commitNumber);
     }
 
+    /** Keeps only the metadata, so that the next replica starts as one with a corrupt disk. */
+    void discardState() {
+        setStoredState(new StoredReplica(Condition.CORRUPT, Objects.requireNonNull(metadata), 0, List.of(), 0));
+    }
+
     long getCheckpointOpNumber() {
         return checkpointOpNumber;
     }

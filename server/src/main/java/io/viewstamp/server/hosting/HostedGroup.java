@@ -61,9 +61,12 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     private @Nullable Replica replica;
     private @Nullable GroupService service;
 
+    /** Takes the place of {@link #service} until the state is in memory. */
+    private @Nullable StateLoader loader;
+
     private @Nullable ReplicaReport report;
     private long notifiedSequence;
-    private boolean serving;
+    private boolean replicaServing;
     private boolean statusChanged;
     private boolean flushDeferred;
     private boolean deleted;
@@ -103,14 +106,9 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         launchReplica(factory);
     }
 
-    /** @param restored the state of the stored checkpoint, or null if there is none */
-    void restart(StoredReplica stored, @Nullable GroupService restored) {
+    void restart(StoredReplica stored) {
         log.setStoredState(stored);
-        if (restored == null) {
-            resetService();
-        } else {
-            service = restored;
-        }
+        deferLoading(stored.checkpointOpNumber());
         launchReplica(host -> ViewstampedReplica.restart(host, stored));
     }
 
@@ -145,7 +143,8 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         Replica closing = replica;
         replica = null;
         service = null;
-        serving = false;
+        loader = null;
+        replicaServing = false;
         contacts.clear();
         if (closing != null) {
             try {
@@ -167,7 +166,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         closeReplica();
         requests.abortAll("the replica of group " + groupId + " on node " + context.nodeName() + " failed");
         if (report != null) {
-            report = convertToRecovering(report);
+            report = copyWithoutServing(report, ReplicaStatus.RECOVERING);
             statusChanged = true;
             requestFlush();
         }
@@ -175,10 +174,10 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         context.observer().onReplicaFailed(groupId, cause);
     }
 
-    private static ReplicaReport convertToRecovering(ReplicaReport last) {
+    private static ReplicaReport copyWithoutServing(ReplicaReport last, ReplicaStatus status) {
         return new ReplicaReport(
                 last.configuration(),
-                ReplicaStatus.RECOVERING,
+                status,
                 last.view(),
                 last.lastNormalView(),
                 last.primary(),
@@ -198,15 +197,13 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         if (stored == null) {
             delete();
             replicaLoop.removeGroup(groupId);
-        } else if (stored.checkpointOpNumber() == 0) {
-            restart(stored, null);
         } else {
-            storage.loadCheckpoint(stored.checkpointOpNumber(), this::loadService, restored -> {
-                if (!deleted) {
-                    restart(stored, restored);
-                }
-            });
+            restart(stored);
         }
+    }
+
+    boolean isRecovering() {
+        return report != null && report.status() == ReplicaStatus.RECOVERING;
     }
 
     boolean isRunning() {
@@ -225,13 +222,13 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         }
     }
 
-    /** As {@link #callReplica}, for the service in any status. */
+    /** As {@link #callReplica}, for the service in any status. Requires a loaded state. */
     void callService(Consumer<GroupService> action) {
         callReplica(_ -> action.accept(getService()));
     }
 
     void callServingService(Consumer<GroupService> action) {
-        if (serving) {
+        if (isServing()) {
             callService(action);
         }
     }
@@ -254,15 +251,61 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         return candidate.equals(service);
     }
 
-    void setService(GroupService service) {
-        if (serving) {
+    void setService(GroupService loaded) {
+        replaceState(loaded, null);
+    }
+
+    /** Replaces the state with that of a stored checkpoint, or the initial one for 0, which is loaded later. */
+    void deferLoading(long checkpointOpNumber) {
+        replaceState(null, new StateLoader(this, checkpointOpNumber));
+    }
+
+    private void replaceState(@Nullable GroupService newService, @Nullable StateLoader newLoader) {
+        if (isServing()) {
             throw new IllegalStateException("the state of group " + groupId + " is replaced while it is serving");
         }
-        this.service = service;
+        service = newService;
+        loader = newLoader;
     }
 
     void resetService() {
-        setService(NamespaceService.create(this, context.options().namespace()));
+        setService(createService());
+    }
+
+    @Nullable
+    StateLoader getLoader() {
+        return loader;
+    }
+
+    boolean hasLoader(StateLoader candidate) {
+        return candidate.equals(loader);
+    }
+
+    void startLoader() {
+        if (loader != null && !loader.isStarted()) {
+            loader.start(storage, context.blockingExecutor());
+        }
+    }
+
+    /** {@code loaded} has executed every committed command. */
+    void onStateLoaded(GroupService loaded) {
+        setService(loaded);
+        onStatusChanged();
+        if (replicaServing) {
+            loaded.startServing();
+        }
+        loop.runInNextIteration(replicaLoop::startNextLoader);
+    }
+
+    /** The replica has lost its state, and recovers from other members. */
+    void onCheckpointInvalid(long opNumber) {
+        fail(new IOException("the checkpoint at opNumber=" + opNumber + " is invalid"));
+        log.discardState();
+        checkpoints.requireImmediateLoading();
+    }
+
+    GroupService createService() {
+        return NamespaceService.create(this, context.options().namespace());
     }
 
     /** May run on any thread. */
@@ -309,7 +352,10 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     void tick() {
         callReplica(running -> {
             running.tick();
-            if (serving) {
+            if (loader != null) {
+                return;
+            }
+            if (isServing()) {
                 getService().tick();
             }
             checkpoints.maintain(running, getService());
@@ -339,6 +385,9 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         if (statusChanged) {
             statusChanged = false;
             publishStatus();
+            if (report != null && !isRecovering() && report.primary().equals(context.nodeName())) {
+                startLoader();
+            }
         }
         requests.resume();
         flushDeferred = false;
@@ -363,13 +412,17 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         NamespaceInfo[] info = {NamespaceInfo.getDefaultInstance()};
         callReplica(running -> {
             report = running.getReport();
-            info[0] = getService().getInfo();
+            if (loader == null) {
+                info[0] = getService().getInfo();
+            } else {
+                report = copyWithoutServing(report, report.status());
+            }
         });
-        return report == null ? null : new HostedReplica(groupId, report, info[0]);
+        return report == null ? null : new HostedReplica(groupId, report, loader != null, info[0]);
     }
 
     boolean isServing() {
-        return serving;
+        return replicaServing && loader == null;
     }
 
     boolean isAcceptingWrites() {
@@ -378,7 +431,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
 
     /** Returns true while this member expects to learn of a new primary, which may be itself. */
     boolean isBetweenPrimaries() {
-        if (serving || report == null) {
+        if (isServing() || report == null) {
             return false;
         }
         return switch (report.status()) {
@@ -474,14 +527,21 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     @Override
     public void execute(long opNumber, byte[] command) {
         context.observer().onCommandExecuted(groupId, opNumber, command);
-        getService().apply(opNumber, command);
+        if (loader == null) {
+            getService().apply(opNumber, command);
+        } else {
+            loader.onCommitted(command);
+        }
     }
 
     @Override
     public void onServingChanged(boolean nowServing) {
-        serving = nowServing;
+        replicaServing = nowServing;
         statusChanged = true;
         requestFlush();
+        if (loader != null) {
+            return;
+        }
         if (nowServing) {
             getService().startServing();
         } else {

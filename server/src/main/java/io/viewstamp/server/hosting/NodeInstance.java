@@ -15,32 +15,28 @@ import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.server.transport.TransportListener;
-import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StoredGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One run of a node, from an opened storage to its failure or stop. Nothing in memory outlives it. Methods are called
  * on the control loop unless they say otherwise.
  */
 public final class NodeInstance {
-    private static final Logger LOG = LoggerFactory.getLogger(NodeInstance.class);
     private static final int MAX_FORWARDED_MESSAGE_COUNT = 65_536;
 
     /** Further clients are refused, so that they do not take the file descriptors that peers and the WAL need. */
     private static final int MAX_CONNECTIONS = 16_384;
 
-    private final NodeRuntime runtime;
     private final Supervisor supervisor;
     private final Transport transport;
     private final HostingContext context;
@@ -69,7 +65,6 @@ public final class NodeInstance {
             NodeObserver observer,
             Storage storage,
             Supervisor supervisor) {
-        this.runtime = runtime;
         this.supervisor = supervisor;
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
@@ -114,59 +109,31 @@ public final class NodeInstance {
 
     /** Restarts the stored replicas in parallel, then starts the control plane, then accepts connections. */
     public void start(Storage.Opened opened, Function<DataPlane, ControlPlane> controlPlaneFactory) {
-        AtomicInteger remainingCount = new AtomicInteger(opened.groups().size() + 1);
-        Runnable onStepDone = () -> {
-            if (remainingCount.decrementAndGet() == 0) {
-                transport
-                        .getControlLoop()
-                        .execute(() -> dataPlane.collectReports(replicas -> {
-                            controlPlane = controlPlaneFactory.apply(dataPlane);
-                            controlPlane.start(opened.nodeRecords(), replicas);
-                            callsBeforeStart.forEach(this::callControlPlane);
-                            callsBeforeStart.clear();
-                            listen();
-                        }));
-            }
-        };
         for (StoredGroup stored : opened.groups()) {
             ReplicaLoop owner = getOwner(stored.groupId());
-            owner.getLoop().execute(() -> restartGroup(owner, stored, onStepDone));
+            owner.getLoop().execute(() -> restartGroup(owner, stored));
         }
-        onStepDone.run();
+        Map<String, byte[]> nodeRecords = opened.nodeRecords();
+        // Each loop reports after it has restarted its groups.
+        transport
+                .getControlLoop()
+                .execute(() -> dataPlane.collectReports(replicas -> {
+                    controlPlane = controlPlaneFactory.apply(dataPlane);
+                    controlPlane.start(nodeRecords, replicas);
+                    callsBeforeStart.forEach(this::callControlPlane);
+                    callsBeforeStart.clear();
+                    listen();
+                }));
     }
 
-    private void restartGroup(ReplicaLoop owner, StoredGroup stored, Runnable onRestarted) {
-        HostedGroup group = Objects.requireNonNull(owner.tryAddGroup(stored.groupId()));
-        runtime.getBlockingExecutor().execute(() -> {
-            LoadedGroup loaded = loadGroup(group, stored);
-            owner.getLoop().execute(() -> {
-                group.restart(loaded.stored, loaded.service);
-                onRestarted.run();
-            });
-        });
-    }
-
-    private record LoadedGroup(
-            StoredReplica stored, @Nullable GroupService service) {}
-
-    /** Blocks. */
-    private LoadedGroup loadGroup(HostedGroup group, StoredGroup stored) {
-        try {
-            return new LoadedGroup(
-                    new StoredReplica(
-                            StoredReplica.Condition.valueOf(stored.condition().name()),
-                            stored.metadata(),
-                            stored.checkpointOpNumber(),
-                            stored.entries(),
-                            stored.commitNumber()),
-                    stored.checkpointOpNumber() == 0
-                            ? null
-                            : context.storage().readCheckpoint(stored.groupId(), group::loadService));
-        } catch (IOException | RuntimeException e) {
-            LOG.error("Cannot load the checkpoint of group {}, so it recovers from other members", stored.groupId(), e);
-            return new LoadedGroup(
-                    new StoredReplica(StoredReplica.Condition.CORRUPT, stored.metadata(), 0, List.of(), 0), null);
-        }
+    private static void restartGroup(ReplicaLoop owner, StoredGroup stored) {
+        Objects.requireNonNull(owner.tryAddGroup(stored.groupId()))
+                .restart(new StoredReplica(
+                        StoredReplica.Condition.valueOf(stored.condition().name()),
+                        stored.metadata(),
+                        stored.checkpointOpNumber(),
+                        stored.entries(),
+                        stored.commitNumber()));
     }
 
     private void listen() {

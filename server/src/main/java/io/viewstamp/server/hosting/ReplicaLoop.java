@@ -153,10 +153,15 @@ final class ReplicaLoop {
             group.tick();
         }
         historyBudget.updateLimit();
+        startNextLoader();
         if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
             groups.values().forEach(HostedGroup::keepMembersConnected);
             ChunkPool.trimChunks(loop.getNanoTime());
         }
+    }
+
+    void startNextLoader() {
+        LoadScheduler.startNextLoader(groups.values());
     }
 
     /** Returns how long this loop has been stalled. Only the control loop may call it. */

@@ -10,7 +10,6 @@ import io.viewstamp.storage.StorageOptions;
 import io.viewstamp.storage.StoredGroup;
 import io.viewstamp.storage.StoredGroup.Condition;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,9 +88,7 @@ final class StorageWorkload implements StorageListener {
         Storage.Opened opened = openStorage(mount);
         Map<Long, Group> storedGroups = new TreeMap<>();
         for (StoredGroup group : opened.groups()) {
-            byte[] checkpoint = group.checkpointOpNumber() == 0
-                    ? new byte[0]
-                    : opened.storage().readCheckpoint(group.groupId(), InputStream::readAllBytes);
+            byte[] checkpoint = StoredCheckpoints.readContent(opened.storage(), group);
             storedGroups.put(
                     group.groupId(),
                     new Group(

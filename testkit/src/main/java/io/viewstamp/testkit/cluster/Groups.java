@@ -73,7 +73,7 @@ public final class Groups {
     public static boolean isHealthy(NamespaceStatus group) {
         return isServing(group)
                 && group.getMembersList().stream()
-                        .allMatch(member -> member.getStatus().equals("normal"));
+                        .allMatch(member -> member.getStatus().equals("normal") && !member.getLoading());
     }
 
     public static String describe(NamespaceStatus group) {
@@ -85,7 +85,8 @@ public final class Groups {
                         group.getView(),
                         group.getPrimary(),
                         group.getMembersList().stream()
-                                .map(member -> member.getNode() + ":" + member.getStatus())
+                                .map(member -> member.getNode() + ":" + member.getStatus()
+                                        + (member.getLoading() ? ":loading" : ""))
                                 .toList(),
                         group.getWaitingFor().isEmpty() ? "" : " waiting for " + group.getWaitingFor());
     }

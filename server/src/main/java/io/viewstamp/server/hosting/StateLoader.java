@@ -1,0 +1,88 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.replication.Replica;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.storage.GroupStorage;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the state of a running replica from its checkpoint and its committed log. A replica needs only those two to
+ * vote, to acknowledge and to be the source of a transfer; it needs the state to serve and to write a checkpoint. The
+ * checkpoint is decoded off the loop, and the log is executed in slices. See journal/recovery-time.md.
+ */
+final class StateLoader {
+    private static final int SLICE_BYTES = 512 * 1024;
+
+    /** Added to each command's length, so that the byte limit also bounds the number of commands. */
+    private static final int COMMAND_OVERHEAD_BYTES = 256;
+
+    private final HostedGroup group;
+    private final long createdNanos;
+    private long executedOpNumber;
+    private boolean started;
+
+    /** What was committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
+    private long committedBytes;
+
+    /** @param checkpointOpNumber 0 for the initial state */
+    StateLoader(HostedGroup group, long checkpointOpNumber) {
+        this.group = group;
+        this.createdNanos = group.getNanoTime();
+        this.executedOpNumber = checkpointOpNumber;
+    }
+
+    boolean isStarted() {
+        return started;
+    }
+
+    long getAgeNanos() {
+        return group.getNanoTime() - createdNanos;
+    }
+
+    void onCommitted(byte[] command) {
+        committedBytes += command.length + COMMAND_OVERHEAD_BYTES;
+    }
+
+    void start(GroupStorage storage, Executor executor) {
+        started = true;
+        if (executedOpNumber == 0) {
+            group.getLoop().defer(() -> onCheckpointLoaded(group.createService()));
+        } else {
+            storage.loadCheckpoint(executedOpNumber, executor, group::loadService, this::onCheckpointLoaded);
+        }
+    }
+
+    private void onCheckpointLoaded(@Nullable GroupService service) {
+        if (service != null) {
+            committedBytes = 0;
+            continueLoading(service);
+        } else if (group.hasLoader(this)) {
+            group.onCheckpointInvalid(executedOpNumber);
+        }
+    }
+
+    /** A state transfer, a reset or a failure may have replaced this loader in the meantime. */
+    private void continueLoading(GroupService service) {
+        if (group.hasLoader(this)) {
+            group.callReplica(replica -> executeSlice(replica, service));
+        }
+    }
+
+    private void executeSlice(Replica replica, GroupService service) {
+        long remainingBytes = SLICE_BYTES + committedBytes;
+        committedBytes = 0;
+        while (executedOpNumber < replica.getCommitNumber()) {
+            if (remainingBytes <= 0) {
+                group.getLoop().runInNextIteration(() -> continueLoading(service));
+                return;
+            }
+            byte[] command = replica.findCommand(++executedOpNumber);
+            if (command != null) {
+                service.apply(executedOpNumber, command);
+                remainingBytes -= command.length + COMMAND_OVERHEAD_BYTES;
+            }
+        }
+        group.onStateLoaded(service);
+    }
+}
