@@ -129,9 +129,11 @@ load_class_path() {
 create_class_archive() {
   load_class_path cli
   local java=(timeout 120 "$JAVA_HOME/bin/java" "@$build_directory/common.options" -cp "$class_path")
+  # A line with "@" links its classes, which excludes class files as old as picocli's from the archive.
   # Only G1 writes heap objects into an archive; the other collectors can load them.
   "${java[@]}" "@$build_directory/client.options" "-XX:DumpLoadedClassList=$1/classes" \
     io.viewstamp.cli.StartupTraining "$1" &&
+    sed --in-place '/^@.*picocli/d' "$1/classes" &&
     "${java[@]}" -XX:+UseG1GC -Xmx1g -Xshare:dump "-XX:SharedClassListFile=$1/classes" "-XX:SharedArchiveFile=$1/archive" &&
     mv "$1/archive" "$class_archive"
 }

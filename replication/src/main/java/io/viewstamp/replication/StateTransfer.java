@@ -163,11 +163,14 @@ final class StateTransfer {
             sourceCommitNumber = Math.max(sourceCommitNumber, download.opNumber);
         }
         long committedOpNumber = Math.min(sourceCommitNumber, getStagedOpNumber());
-        if (committedOpNumber > state.getCommitNumber() && committedOpNumber >= state.getOpNumber()) {
-            install(committedOpNumber);
-        }
-        if (!isComplete() && !isDownloading()) {
+        boolean installable = committedOpNumber > state.getCommitNumber() && committedOpNumber >= state.getOpNumber();
+        boolean completing = committedOnly && installable && committedOpNumber >= targetOpNumber;
+        // After the installation, the request would be held until these entries are durable.
+        if (!completing && !isComplete() && !isDownloading()) {
             requestEntries();
+        }
+        if (installable) {
+            install(committedOpNumber);
         }
     }
 

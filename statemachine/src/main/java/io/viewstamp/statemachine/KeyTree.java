@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,10 +182,12 @@ final class KeyTree {
             level.add(leaf);
         }
         while (level.size() > 1) {
-            level = level.stream()
-                    .gather(Gatherers.windowFixed(MERGED_NODE_MAX_SIZE))
-                    .map(this::createParent)
-                    .toList();
+            List<Node> children = level;
+            level = new ArrayList<>();
+            for (int start = 0; start < children.size(); start += MERGED_NODE_MAX_SIZE) {
+                level.add(
+                        createParent(children.subList(start, Math.min(start + MERGED_NODE_MAX_SIZE, children.size()))));
+            }
         }
         if (!level.isEmpty()) {
             root = level.getFirst();

@@ -25,6 +25,7 @@ final class WalReader extends InputStream {
     private int limit;
     private @Nullable DataFile file;
     private String fileName = "";
+    private long fileSizeBytes;
 
     WalReader(DataDirectory directory, List<Frame> frames, long firstSequence) {
         this.directory = directory;
@@ -71,10 +72,11 @@ final class WalReader extends InputStream {
             close();
             fileName = frame.fileName();
             file = directory.openForReading(fileName);
+            fileSizeBytes = file.getSizeBytes();
         }
         long payloadPosition = frame.position() + FrameHeader.SIZE_BYTES;
         int sizeBytes = header.payloadSizeBytes();
-        if (payloadPosition + sizeBytes > file.getSizeBytes()) {
+        if (payloadPosition + sizeBytes > fileSizeBytes) {
             return false;
         }
         if (payload.length < sizeBytes) {

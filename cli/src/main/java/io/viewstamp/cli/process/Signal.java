@@ -1,9 +1,6 @@
 package io.viewstamp.cli.process;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandleProxies;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
+import java.lang.reflect.Proxy;
 
 /** Signals, with their numbers on Linux for x86-64 and AArch64. */
 public enum Signal {
@@ -42,11 +39,14 @@ public enum Signal {
         try {
             Class<?> signalType = Class.forName("sun.misc.Signal");
             Class<?> handlerType = Class.forName("sun.misc.SignalHandler");
-            MethodHandle run = MethodHandles.publicLookup()
-                    .findVirtual(Runnable.class, "run", MethodType.methodType(void.class))
-                    .bindTo(handler);
-            Object proxy = MethodHandleProxies.asInterfaceInstance(
-                    handlerType, MethodHandles.dropArguments(run, 0, signalType));
+            Object proxy = Proxy.newProxyInstance(
+                    Signal.class.getClassLoader(), new Class<?>[] {handlerType}, (_, method, arguments) -> {
+                        if (method.getDeclaringClass() == Object.class) {
+                            return method.invoke(handler, arguments);
+                        }
+                        handler.run();
+                        return null;
+                    });
             Object signal = signalType.getConstructor(String.class).newInstance(name());
             signalType.getMethod("handle", signalType, handlerType).invoke(null, signal, proxy);
         } catch (ReflectiveOperationException e) {

@@ -27,7 +27,10 @@ public final class Disseminator {
     private static final int MAX_ENTRIES_PER_MESSAGE = 500;
 
     /** A larger batch consists mostly of entries that the peers already have, so it is left to anti-entropy. */
-    private static final int MAX_QUEUED_ENTRIES = 1000;
+    private static final int MAX_QUEUED_ENTRIES = 256;
+
+    /** Every peer would send a starting node the same entries, so it asks one at a time, for at most this long. */
+    private static final long FIRST_EXCHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
     private record QueuedEntry(Entry entry, @Nullable String source) {}
 
@@ -37,12 +40,14 @@ public final class Disseminator {
     private final Membership membership;
     private final Map<String, QueuedEntry> queue = new LinkedHashMap<>();
     private boolean exchangeCompleted;
+    private long nextFirstExchangeNanos;
 
     public Disseminator(ManagerHost host, Messenger messenger, EntryStore store, Membership membership) {
         this.host = host;
         this.messenger = messenger;
         this.store = store;
         this.membership = membership;
+        nextFirstExchangeNanos = host.getNanoTime();
     }
 
     /** Returns true once this node has held everything that some peer held. */
@@ -62,7 +67,8 @@ public final class Disseminator {
     public void onRootHash(String sender, long rootHash) {
         if (rootHash == store.getRootHash()) {
             exchangeCompleted = true;
-        } else {
+        } else if (exchangeCompleted || host.getNanoTime() - nextFirstExchangeNanos >= 0) {
+            nextFirstExchangeNanos = host.getNanoTime() + FIRST_EXCHANGE_TIMEOUT_NANOS;
             sendBucketHashes(List.of(sender));
         }
     }

@@ -65,7 +65,9 @@ final class ClusterSurvey {
             for (long groupId : request.getGroupIdsList()) {
                 GroupDescriptor descriptor = context.manager().findDescriptor(groupId);
                 if (descriptor != null) {
-                    reply.putKnownEpochs(groupId, descriptor.deleted() ? Long.MAX_VALUE : descriptor.epoch());
+                    reply.addKnownEpochsBuilder()
+                            .setGroupId(groupId)
+                            .setEpoch(descriptor.deleted() ? Long.MAX_VALUE : descriptor.epoch());
                 }
             }
             String subject = request.getSubjectNode();
@@ -128,7 +130,10 @@ final class ClusterSurvey {
     /** Returns the latest epoch of a surveyed group in any replica or gossip state; the maximum if it is deleted. */
     long getLatestEpoch(long groupId) {
         return Stream.concat(
-                        repliesByNode.values().stream().map(reply -> reply.getKnownEpochsOrDefault(groupId, 0)),
+                        repliesByNode.values().stream()
+                                .flatMap(reply -> reply.getKnownEpochsList().stream())
+                                .filter(known -> known.getGroupId() == groupId)
+                                .map(SurveyReply.KnownEpoch::getEpoch),
                         getReplicas(groupId).values().stream().map(ReplicaState::getEpoch))
                 .reduce(0L, Math::max);
     }
