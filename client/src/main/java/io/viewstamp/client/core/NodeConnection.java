@@ -38,7 +38,7 @@ final class NodeConnection {
     private final ClientCore core;
     private final String address;
     private final RequestTable requests = new RequestTable();
-    private final SendPacer pacer = new SendPacer();
+    private final SendPacer pacer = new SendPacer(this::pollRetransmission);
     private Transport.@Nullable Connection connection;
 
     /** Distinguishes the current connection's events from those of closed ones. */
@@ -183,6 +183,10 @@ final class NodeConnection {
         connectRequested = false;
         replyDeadlineNanos = NEVER;
         requests.clear();
+    }
+
+    private boolean pollRetransmission() {
+        return connection == null || connection.pollRetransmission();
     }
 
     private boolean isIdle() {

@@ -385,13 +385,13 @@ final class PrimaryLocator {
     }
 
     /**
-     * A silent primary is usually just slow, and each probed member costs a connection. So at first only the member
+     * Each probed member costs a connection, which all clients of the primary open at once. So at first only the member
      * after the primary is asked, which is the primary of the next view.
      */
     private List<String> listProbeAddresses(long nowNanos) {
         List<String> addresses = listMemberAddresses();
-        if (!searchCausedBySilence
-                || primary == null
+        if (primary == null
+                || !(searchCausedBySilence || primary.isSuspected())
                 || nowNanos - searchStartNanos >= 3 * getSilenceTimeoutNanos(nowNanos)) {
             return addresses;
         }

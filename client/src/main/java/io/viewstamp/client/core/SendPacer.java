@@ -3,6 +3,8 @@ package io.viewstamp.client.core;
 import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Congestion control for a connection that carries few calls: after repeated stalls, calls leave in batches with a
  * minimum interval, which stalls multiply and prompt answers reduce.
@@ -34,6 +36,8 @@ final class SendPacer {
      */
     private static final long BATCH_NANOS = 2 * MILLISECOND_NANOS;
 
+    private final BooleanSupplier retransmissionPoller;
+
     private long penaltyNanos;
     private long batchStartNanos;
 
@@ -46,6 +50,11 @@ final class SendPacer {
 
     /** The shortest recent wait for an answer. The round trip to a distant node is not a stall. */
     private long baseSilenceNanos = SECOND_NANOS;
+
+    /** A late answer without a retransmission comes from a busy node, and is no stall. */
+    SendPacer(BooleanSupplier retransmissionPoller) {
+        this.retransmissionPoller = retransmissionPoller;
+    }
 
     /** Returns the minimum time between batches; 0 on a healthy connection. */
     long getIntervalNanos() {
@@ -83,11 +92,11 @@ final class SendPacer {
     /** Notes an answer after {@code silenceNanos}. Overlapping stalls count once, as do the answers to one batch. */
     void recordAnswer(long silenceNanos, long nowNanos) {
         lastAnswerNanos = nowNanos;
-        boolean stalled = silenceNanos >= baseSilenceNanos + MIN_STALL_NANOS;
+        boolean late = silenceNanos >= baseSilenceNanos + MIN_STALL_NANOS;
         baseSilenceNanos = Math.min(silenceNanos, baseSilenceNanos + baseSilenceNanos / 16 + MILLISECOND_NANOS);
-        if (stalled && nowNanos - silenceNanos >= lastStallEndNanos) {
+        if (late && nowNanos - silenceNanos >= lastStallEndNanos && retransmissionPoller.getAsBoolean()) {
             recordStall(nowNanos);
-        } else if (!stalled && nowNanos >= nextDecayNanos) {
+        } else if (!late && nowNanos >= nextDecayNanos) {
             int divisor = silenceNanos <= UNQUEUED_ANSWER_NANOS ? UNQUEUED_DECAY_DIVISOR : DECAY_DIVISOR;
             setPenalty(penaltyNanos - penaltyNanos / divisor, nowNanos);
         }

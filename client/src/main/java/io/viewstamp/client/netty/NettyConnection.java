@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
@@ -54,6 +55,7 @@ final class NettyConnection implements Transport.Connection {
     /** Null whenever nothing waits, so that an idle connection holds no buffer. */
     private @Nullable ByteBuf outputBuffer;
 
+    private long retransmissionCount;
     private boolean connected;
     private boolean flushScheduled;
     private boolean closed;
@@ -111,6 +113,16 @@ final class NettyConnection implements Transport.Connection {
             flushScheduled = true;
             eventLoop.execute(flushTask);
         }
+    }
+
+    @Override
+    public boolean pollRetransmission() {
+        if (channel == null || channel instanceof NioSocketChannel || !channel.isActive()) {
+            return true;
+        }
+        long previousCount = retransmissionCount;
+        retransmissionCount = EpollSupport.countRetransmissions(channel);
+        return retransmissionCount != previousCount;
     }
 
     @Override

@@ -4,12 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -81,25 +76,6 @@ public final class NettyEnvironment implements ClientLoop, Transport {
             return EpollSupport.isAvailable();
         } catch (LinkageError e) {
             return false;
-        }
-    }
-
-    /** The only class that refers to the optional epoll dependency. */
-    private static final class EpollSupport {
-        static boolean isAvailable() {
-            return Epoll.isAvailable();
-        }
-
-        static boolean isEpollLoop(EventLoop eventLoop) {
-            return eventLoop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
-        }
-
-        static IoHandlerFactory createHandlerFactory() {
-            return EpollIoHandler.newFactory();
-        }
-
-        static Channel createChannel() {
-            return new EpollSocketChannel();
         }
     }
 

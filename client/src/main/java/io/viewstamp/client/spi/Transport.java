@@ -16,6 +16,11 @@ public interface Transport {
         /** Sends {@code message} as one frame; buffers it while the connection is being established. */
         void send(MessageLite message);
 
+        /** Returns false if it is known that no packet was retransmitted since the previous call. */
+        default boolean pollRetransmission() {
+            return true;
+        }
+
         /** Closes the connection. The client ignores later calls to the listener. */
         void close();
     }

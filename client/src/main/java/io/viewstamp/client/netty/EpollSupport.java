@@ -1,0 +1,35 @@
+package io.viewstamp.client.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+
+/** The only class that refers to the optional epoll dependency. */
+final class EpollSupport {
+    private EpollSupport() {}
+
+    static boolean isAvailable() {
+        return Epoll.isAvailable();
+    }
+
+    static boolean isEpollLoop(EventLoop eventLoop) {
+        return eventLoop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
+    }
+
+    static IoHandlerFactory createHandlerFactory() {
+        return EpollIoHandler.newFactory();
+    }
+
+    static Channel createChannel() {
+        return new EpollSocketChannel();
+    }
+
+    /** {@code channel} is open, and comes from {@link #createChannel}. */
+    static long countRetransmissions(Channel channel) {
+        return ((EpollSocketChannel) channel).tcpInfo().totalRetrans();
+    }
+}
