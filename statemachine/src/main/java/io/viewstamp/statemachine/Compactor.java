@@ -13,6 +13,9 @@ final class Compactor {
     private static final int SAMPLES_PER_MAX_AGE = 120;
     private static final int RECENT_SAMPLE_COUNT = 2;
 
+    /** A new primary keeps old history for this long, because all watches of its predecessor must resume. */
+    private static final int FAILOVER_SAMPLE_COUNT = 12;
+
     private record Sample(long elapsedMillis, long revision) {}
 
     private final KeyStore keys;
@@ -58,7 +61,7 @@ final class Compactor {
             raiseTarget(samples.removeFirst().revision());
         }
         long maxOldBytes = options.getMinHistoryBytes();
-        if (samples.size() > RECENT_SAMPLE_COUNT && keys.history.getBytesFrom(0) > maxOldBytes) {
+        if (samples.size() > FAILOVER_SAMPLE_COUNT && keys.history.getBytesFrom(0) > maxOldBytes) {
             long recentRevision =
                     samples.get(samples.size() - 1 - RECENT_SAMPLE_COUNT).revision();
             raiseTarget(Math.min(recentRevision, findRevisionWithin(maxOldBytes)));

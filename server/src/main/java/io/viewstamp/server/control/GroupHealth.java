@@ -41,6 +41,15 @@ final class GroupHealth {
     }
 
     NamespaceStatus describe() {
+        NamespaceStatus.Builder status = describeReplicas("unreachable");
+        if (status.getPrimary().isEmpty()) {
+            explainOutage(status);
+        }
+        return status.build();
+    }
+
+    /** @param absentStatus the status of a member whose node is not in the survey */
+    NamespaceStatus.Builder describeReplicas(String absentStatus) {
         NamespaceStatus.Builder status = NamespaceStatus.newBuilder()
                 .setName(Descriptors.getDisplayName(descriptor))
                 .setGroupId(descriptor.groupId())
@@ -49,7 +58,7 @@ final class GroupHealth {
         ReplicaState primary = null;
         for (String node : members) {
             ReplicaState replica = replicas.get(node);
-            status.addMembers(describeMember(node, replica));
+            status.addMembers(describeMember(node, replica, absentStatus));
             if (replica != null && replica.getEpoch() == epoch) {
                 status.setView(Math.max(status.getView(), replica.getView()));
                 if (replica.getServing() && (primary == null || replica.getView() > primary.getView())) {
@@ -59,8 +68,7 @@ final class GroupHealth {
             }
         }
         if (primary == null) {
-            explainOutage(status);
-            return status.build();
+            return status;
         }
         status.setView(primary.getView()).setStoredBytes(primary.getInfo().getStoredBytes());
         switch (primary.getInfo().getLifecycle()) {
@@ -68,14 +76,14 @@ final class GroupHealth {
             case SEALED -> status.setWaitingFor("its grants to expire, because it is being deleted");
             default -> status.setServing(true);
         }
-        return status.build();
+        return status;
     }
 
-    private MemberStatus.Builder describeMember(String node, @Nullable ReplicaState replica) {
+    private MemberStatus.Builder describeMember(String node, @Nullable ReplicaState replica, String absentStatus) {
         MemberStatus.Builder member = MemberStatus.newBuilder().setNode(node);
         if (replica == null) {
             // A live member without a replica starts one in recovery mode.
-            return member.setStatus(survey.hasReplied(node) ? "recovering" : "unreachable");
+            return member.setStatus(survey.hasReplied(node) ? "recovering" : absentStatus);
         }
         String status = switch (replica.getStatus()) {
             case NORMAL -> "normal";

@@ -4,12 +4,11 @@ import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Manager;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.management.PrimaryHint;
 import io.viewstamp.protocol.ClusterStatus;
-import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
-import io.viewstamp.protocol.Route;
 import io.viewstamp.server.control.ControlProto.ReplicaState;
 import io.viewstamp.server.control.ControlProto.Survey;
 import java.util.List;
@@ -88,14 +87,11 @@ final class StatusReporter {
 
     /** Reports the hinted primary, and no status of other nodes' replicas. */
     private NamespaceStatus describeFromGossip(GroupDescriptor group, ClusterSurvey localSurvey) {
-        Route route = Descriptors.createRoute(context.manager(), group);
-        NamespaceStatus.Builder status = new GroupHealth(context, group, localSurvey).describe().toBuilder();
-        if (status.getPrimary().isEmpty()) {
-            status.clearWaitingFor().clearRemedy().setView(route.getView()).setPrimary(route.getPrimary());
+        NamespaceStatus.Builder status = new GroupHealth(context, group, localSurvey).describeReplicas("");
+        PrimaryHint hint = context.manager().findPrimaryHint(group.groupId());
+        if (status.getPrimary().isEmpty() && hint != null) {
+            status.setView(hint.view()).setPrimary(hint.node());
         }
-        status.getMembersBuilderList().stream()
-                .filter(member -> !localSurvey.hasReplied(member.getNode()))
-                .forEach(MemberStatus.Builder::clearStatus);
         return status.build();
     }
 

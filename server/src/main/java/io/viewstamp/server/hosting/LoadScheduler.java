@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LoadScheduler {
     /** A recovery may wait for an absent member indefinitely. */
-    private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private LoadScheduler() {}
 
