@@ -48,7 +48,11 @@ public final class Agreement {
             if (group == null) {
                 differences.add(node + " does not know " + name);
             } else if (order < 0 || (order == 0 && !Groups.listMembers(group).equals(Groups.listMembers(latest)))) {
-                differences.add(node + " has " + Groups.describe(group) + ", not " + Groups.describe(latest));
+                // Formatting hundreds of groups in every poll would delay the polls.
+                differences.add(
+                        differences.isEmpty()
+                                ? node + " has " + Groups.describe(group) + ", not " + Groups.describe(latest)
+                                : node + " has another descriptor of " + name);
             }
         });
         known.keySet().forEach(name -> differences.add(node + " lists the deleted " + name));

@@ -107,6 +107,7 @@ final class RecoveryUnderLoad implements Scenario {
         reportLatency(run, step, listeningNanos, normalNanos);
         run.expectNoFailedOperation("during the recovery from a " + step, launchNanos, NAMESPACE::equals);
         run.observer.waitUntilHealthy();
+        run.report.addDecimal(step + "_launch_to_all_loaded_ms", ScenarioRun.getMillisSince(launchNanos));
     }
 
     /** Its disk is intact, so nothing but the recovery protocol keeps the replica from forming a quorum. */
