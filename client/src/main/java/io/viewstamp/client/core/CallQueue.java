@@ -95,12 +95,12 @@ final class CallQueue {
 
     /** Returns the next call that flow control permits, or null. Requests a wake-up for the end of a pause. */
     @Nullable
-    Call peekSendable(ClientCore core, long nowNanos) {
+    Call peekSendable(ClientCore core, @Nullable NodeConnection primary, long nowNanos) {
         if (nextUnsent == null) {
             return null;
         }
-        if (head != null && head.requestId != 0) {
-            window.checkDelay(head.sentNanos, inFlightCount, nowNanos);
+        if (primary != null && head != null && head.requestId != 0) {
+            window.checkDelay(head.sentNanos, inFlightCount, primary.getLossDetector(), nowNanos);
         }
         if (!window.hasCapacity(inFlightCount)) {
             return null;

@@ -287,14 +287,15 @@ public final class NamespaceChannel {
     }
 
     private @Nullable Call peekSendable(long nowNanos) {
-        Call call = renewals.peekSendable(core, nowNanos);
+        NodeConnection primary = locator.getPrimary();
+        Call call = renewals.peekSendable(core, primary, nowNanos);
         if (call == null) {
-            call = writes.peekSendable(core, nowNanos);
+            call = writes.peekSendable(core, primary, nowNanos);
         }
         if (call == null) {
-            call = openingStreams.peekSendable(core, nowNanos);
+            call = openingStreams.peekSendable(core, primary, nowNanos);
         }
-        return call != null ? call : reads.peekSendable(core, nowNanos);
+        return call != null ? call : reads.peekSendable(core, primary, nowNanos);
     }
 
     /** Returns true if the core may drop this channel, which then adds itself again at its next use. */

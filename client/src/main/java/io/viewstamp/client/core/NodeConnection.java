@@ -38,7 +38,8 @@ final class NodeConnection {
     private final ClientCore core;
     private final String address;
     private final RequestTable requests = new RequestTable();
-    private final SendPacer pacer = new SendPacer(this::pollRetransmission);
+    private final LossDetector lossDetector = new LossDetector(this::pollRetransmission);
+    private final SendPacer pacer = new SendPacer(lossDetector);
     private Transport.@Nullable Connection connection;
 
     /** Distinguishes the current connection's events from those of closed ones. */
@@ -78,6 +79,10 @@ final class NodeConnection {
 
     SendPacer getPacer() {
         return pacer;
+    }
+
+    LossDetector getLossDetector() {
+        return lossDetector;
     }
 
     /** True if the last connection ended because the node did not answer in time. */
@@ -141,6 +146,7 @@ final class NodeConnection {
     /** Sends a request whose response, if any, belongs to an existing id. Does nothing without a connection. */
     void sendMessage(Request request) {
         if (ready && connection != null) {
+            lossDetector.recordFrame(request.getSerializedSize());
             connection.send(request);
         }
     }
@@ -256,6 +262,7 @@ final class NodeConnection {
     private void receiveFrame(ByteBuffer frame) {
         long nowNanos = core.getNowNanos();
         lastActivityNanos = nowNanos;
+        lossDetector.recordFrame(frame.remaining());
         suspected = false;
         awaitingFrame = false;
         if (replyDeadlineNanos != NEVER) {

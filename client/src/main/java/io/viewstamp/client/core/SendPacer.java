@@ -3,8 +3,6 @@ package io.viewstamp.client.core;
 import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
-import java.util.function.BooleanSupplier;
-
 /**
  * Congestion control for a connection that carries few calls: after repeated stalls, calls leave in batches with a
  * minimum interval, which stalls multiply and prompt answers reduce.
@@ -36,7 +34,7 @@ final class SendPacer {
      */
     private static final long BATCH_NANOS = 2 * MILLISECOND_NANOS;
 
-    private final BooleanSupplier retransmissionPoller;
+    private final LossDetector lossDetector;
 
     private long penaltyNanos;
     private long batchStartNanos;
@@ -51,9 +49,8 @@ final class SendPacer {
     /** The shortest recent wait for an answer. The round trip to a distant node is not a stall. */
     private long baseSilenceNanos = SECOND_NANOS;
 
-    /** A late answer without a retransmission comes from a busy node, and is no stall. */
-    SendPacer(BooleanSupplier retransmissionPoller) {
-        this.retransmissionPoller = retransmissionPoller;
+    SendPacer(LossDetector lossDetector) {
+        this.lossDetector = lossDetector;
     }
 
     /** Returns the minimum time between batches; 0 on a healthy connection. */
@@ -94,7 +91,7 @@ final class SendPacer {
         lastAnswerNanos = nowNanos;
         boolean late = silenceNanos >= baseSilenceNanos + MIN_STALL_NANOS;
         baseSilenceNanos = Math.min(silenceNanos, baseSilenceNanos + baseSilenceNanos / 16 + MILLISECOND_NANOS);
-        if (late && nowNanos - silenceNanos >= lastStallEndNanos && retransmissionPoller.getAsBoolean()) {
+        if (late && nowNanos - silenceNanos >= lastStallEndNanos && lossDetector.hasRecentLoss(nowNanos)) {
             recordStall(nowNanos);
         } else if (!late && nowNanos >= nextDecayNanos) {
             int divisor = silenceNanos <= UNQUEUED_ANSWER_NANOS ? UNQUEUED_DECAY_DIVISOR : DECAY_DIVISOR;

@@ -21,7 +21,7 @@ final class SendWindow {
     /** Keeps some batching where round trips are long for another reason, such as a slow disk. */
     private static final int MIN_SIZE_AFTER_DELAY = 2;
 
-    /** Beyond this, sessions are at risk, and only one attempt is sent at a time. */
+    /** Beyond this, sessions are at risk, and the window drops to its minimum. */
     private static final long SEVERE_ROUND_TRIP_NANOS = 2 * MAX_ROUND_TRIP_NANOS;
 
     private static final long CONGESTION_PERIOD_NANOS = SECOND_NANOS;
@@ -48,11 +48,12 @@ final class SendWindow {
     }
 
     /** An attempt from before the last decrease does not show its effect, and causes no further halving. */
-    void checkDelay(long sentNanos, int inFlightCount, long nowNanos) {
+    void checkDelay(long sentNanos, int inFlightCount, LossDetector lossDetector, long nowNanos) {
         if (nowNanos - sentNanos > SEVERE_ROUND_TRIP_NANOS) {
-            decreaseSize(1, nowNanos);
+            decreaseSize(lossDetector.getSafeWindowSize(nowNanos), nowNanos);
         } else if (nowNanos - sentNanos > MAX_ROUND_TRIP_NANOS && sentNanos >= lastDecreaseNanos) {
-            decreaseSize(Math.max(MIN_SIZE_AFTER_DELAY, inFlightCount / 2), nowNanos);
+            int minSize = Math.max(MIN_SIZE_AFTER_DELAY, lossDetector.getSafeWindowSize(nowNanos));
+            decreaseSize(Math.max(minSize, inFlightCount / 2), nowNanos);
         }
     }
 

@@ -87,7 +87,7 @@ final class WritePipeline {
     }
 
     @Nullable
-    Call peekSendable(ClientCore core, long nowNanos) {
+    Call peekSendable(ClientCore core, @Nullable NodeConnection primary, long nowNanos) {
         if (clientId == 0 || (draining && queue.getInFlightCount() > 0)) {
             return null;
         }
@@ -95,7 +95,7 @@ final class WritePipeline {
             draining = false;
             queue.rewind();
         }
-        Call call = queue.peekSendable(core, nowNanos);
+        Call call = queue.peekSendable(core, primary, nowNanos);
         boolean outsideWindow = call != null
                 && call.requestNumber == 0
                 && nextRequestNumber - getLowestPendingNumber() >= Limits.MAX_PENDING_WRITES_PER_CLIENT;

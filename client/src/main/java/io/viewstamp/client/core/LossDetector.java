@@ -1,0 +1,55 @@
+package io.viewstamp.client.core;
+
+import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.Durations.SECOND_NANOS;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Tells whether the late answers on a connection come from the network or from a busy node. A node's kernel
+ * acknowledges packets however busy the node is, so only the network causes retransmissions. Holding calls back from a
+ * busy node would make each of them wait for more of its slow round trips. See journal/failover.md.
+ */
+final class LossDetector {
+    /** A poll is a system call. */
+    private static final long POLL_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
+
+    private static final long LOSS_PERIOD_NANOS = SECOND_NANOS;
+
+    /** About TCP's initial congestion window, which delays a renewal little even on a slow link. */
+    private static final int SAFE_WINDOW_BYTES = 16 * 1024;
+
+    private static final int MAX_SAFE_WINDOW_SIZE = 16;
+
+    private final BooleanSupplier retransmissionPoller;
+    private long nextPollNanos;
+    private long lossEndNanos;
+
+    /** A decaying maximum of the sizes of requests and responses. */
+    private int recentFrameBytes;
+
+    LossDetector(BooleanSupplier retransmissionPoller) {
+        this.retransmissionPoller = retransmissionPoller;
+    }
+
+    void recordFrame(int frameBytes) {
+        recentFrameBytes = Math.max(frameBytes, recentFrameBytes - recentFrameBytes / 8);
+    }
+
+    boolean hasRecentLoss(long nowNanos) {
+        if (nowNanos >= nextPollNanos) {
+            nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
+            if (retransmissionPoller.getAsBoolean()) {
+                lossEndNanos = nowNanos + LOSS_PERIOD_NANOS;
+            }
+        }
+        return nowNanos < lossEndNanos;
+    }
+
+    /** Returns how many attempts may stay in flight although answers are late. */
+    int getSafeWindowSize(long nowNanos) {
+        return hasRecentLoss(nowNanos)
+                ? 1
+                : Math.max(1, Math.min(SAFE_WINDOW_BYTES / (recentFrameBytes + 1), MAX_SAFE_WINDOW_SIZE));
+    }
+}
