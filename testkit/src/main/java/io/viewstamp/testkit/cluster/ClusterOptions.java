@@ -76,6 +76,12 @@ public final class ClusterOptions {
         return this;
     }
 
+    /** Returns true if the initial nodes are not pinned, and have more loops than the machine has cores. */
+    public boolean isOversubscribed() {
+        return coresByNode.isEmpty()
+                && nodeCount * (eventLoopCount + 1) > Runtime.getRuntime().availableProcessors();
+    }
+
     /** Makes the nodes advertise addresses of {@link LocalCluster#getProxy()}. */
     public ClusterOptions setProxied(boolean enabled) {
         proxied = enabled;

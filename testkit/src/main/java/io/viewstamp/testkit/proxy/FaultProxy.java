@@ -2,6 +2,7 @@ package io.viewstamp.testkit.proxy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.viewstamp.testkit.cluster.ChildProcesses;
+import io.viewstamp.testkit.cluster.OptimizingCompilers;
 import io.viewstamp.testkit.proxy.ProxyCommand.Listen;
 import io.viewstamp.testkit.proxy.ProxyCommand.SetFault;
 import java.io.IOException;
@@ -112,6 +113,7 @@ public final class FaultProxy implements AutoCloseable {
         return ChildProcesses.start(new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UseSerialGC",
+                        OptimizingCompilers.QUIET_OPTION,
                         "-XX:-UsePerfData",
                         "-Xmx256m",
                         "-XX:MaxDirectMemorySize=4g",
