@@ -19,6 +19,7 @@ public final class ClusterOptions {
 
     boolean warmedUp;
     boolean proxied;
+    private int firstProxiedIndex;
     boolean etcdApi;
     boolean httpListener;
     boolean diskFaults;
@@ -86,6 +87,16 @@ public final class ClusterOptions {
     public ClusterOptions setProxied(boolean enabled) {
         proxied = enabled;
         return this;
+    }
+
+    /** Like {@link #setProxied}, for the last {@code count} nodes. No fault affects a connection to another node. */
+    public ClusterOptions setLastNodesProxied(int count) {
+        firstProxiedIndex = nodeCount - count;
+        return setProxied(true);
+    }
+
+    boolean isProxied(int nodeIndex) {
+        return proxied && nodeIndex >= firstProxiedIndex;
     }
 
     /** Makes each node serve the etcd API on a port of its own, which no fault of the proxy affects. */

@@ -303,7 +303,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         int port = ports.allocatePort();
         String directAddress = "127.0.0.1:" + port;
-        String advertisedAddress = options.proxied ? proxy.addNode(name, port) : directAddress;
+        String advertisedAddress = options.isProxied(index) ? proxy.addNode(name, port) : directAddress;
         if (index < SEED_COUNT) {
             seeds.add(advertisedAddress);
         }

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class RecoveryUnderLoad implements Scenario {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryUnderLoad.class);
     private static final String NAMESPACE = "large";
+    private static final int MAX_MEMBER_COUNT = 5;
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(5);
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
     private static final Duration REFUSAL_DURATION = Duration.ofMillis(1500);
@@ -47,12 +48,23 @@ final class RecoveryUnderLoad implements Scenario {
     @Override
     public void configureCluster(ClusterOptions options, ScenarioSize size) {
         // The replica must converge by recovery, not by its replacement.
-        options.setProxied(true).setReplacementTimeout(Duration.ofHours(1));
+        options.setReplacementTimeout(Duration.ofHours(1));
+        // Proxies for all nodes would overload the machine before the first fault.
+        options.setLastNodesProxied(MAX_MEMBER_COUNT);
     }
 
     @Override
     public void arrangeGroups(ScenarioRun run) {
         run.cluster.getAdmin().setBalancerPaused(true);
+        moveToProxiedNodes(run, 3);
+    }
+
+    private static void moveToProxiedNodes(ScenarioRun run, int memberCount) {
+        List<String> members = run.cluster.getNodes().reversed().stream()
+                .limit(memberCount)
+                .map(LocalNode::getName)
+                .toList();
+        run.cluster.getAdmin().moveNamespace(NAMESPACE, members);
     }
 
     @Override
@@ -148,7 +160,7 @@ final class RecoveryUnderLoad implements Scenario {
     /** With five members, another one takes over as the source. */
     private static void recoverWithDeadSource(ScenarioRun run) throws InterruptedException {
         run.observer.waitUntilHealthy();
-        run.cluster.getAdmin().resizeNamespace(NAMESPACE, 5);
+        moveToProxiedNodes(run, MAX_MEMBER_COUNT);
         Roles roles = chooseRoles(run);
         long startNanos = startSlowRecovery(run, roles);
         LocalNode source = killSourceDuringTransfer(run, roles);
