@@ -6,6 +6,7 @@ import static io.viewstamp.client.ScriptedCluster.getValue;
 import static io.viewstamp.protocol.Request.BodyCase.LOCATE_PRIMARY;
 import static io.viewstamp.protocol.Request.BodyCase.RANGE;
 import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
+import static io.viewstamp.protocol.Request.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the client sends when the network loses packets. */
 class CongestionTest extends ScriptedTest {
@@ -67,6 +70,33 @@ class CongestionTest extends ScriptedTest {
         assertThat(countBatches(20)).isBetween(2, 5);
         countBatches(400);
         assertThat(countBatches(20)).isEqualTo(20);
+    }
+
+    @Test
+    void lateAnswersWithoutRetransmissionsDelayNoCall() {
+        a.losesPackets = false;
+        readWithDelay(0);
+        readWithDelay(250);
+        readWithDelay(250);
+
+        assertThat(countBatches(20)).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 10, 0", "false, 10, 15", "false, 20000, 0"})
+    void lateAnswerHoldsBackWritesOnlyIfPacketsAreLostOrWritesAreLarge(
+            boolean losesPackets, int valueBytes, int expectedCount) {
+        a.losesPackets = losesPackets;
+        String value = "v".repeat(valueBytes);
+        var unusedFirst = namespace.putAsync("key", value);
+        a.take(WRITE);
+        loop.advanceMillis(1100);
+
+        for (int index = 0; index < 30; index++) {
+            var unused = namespace.putAsync("key", value);
+        }
+
+        assertThat(a.takeAll(WRITE)).hasSize(expectedCount);
     }
 
     @Test

@@ -140,6 +140,7 @@ final class ScriptedCluster implements Transport {
         int connectCount;
         int probeCount;
         boolean killed;
+        boolean losesPackets = true;
 
         /** Drops everything, as a pause or a partition does. */
         boolean silent;
@@ -251,6 +252,11 @@ final class ScriptedCluster implements Transport {
                         .setClusterId(node.clusterId)
                         .build());
             }
+        }
+
+        @Override
+        public boolean pollRetransmission() {
+            return node.losesPackets;
         }
 
         @Override

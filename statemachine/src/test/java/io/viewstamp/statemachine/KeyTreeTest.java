@@ -49,6 +49,31 @@ class KeyTreeTest {
         snapshots.forEach((snapshot, contents) -> assertContents(snapshot, contents, random));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 48, 49, 48 * 48 + 1, 10_000})
+    void treeLoadedFromSortedRecordsCanBeSearchedAndEmptied(int recordCount) {
+        Random random = new Random(recordCount);
+        TreeMap<String, byte[]> expected = new TreeMap<>();
+        while (expected.size() < recordCount) {
+            expected.computeIfAbsent(
+                    generateKey(random),
+                    key -> Records.encodeAbsent(toBytes(key).toByteArray()));
+        }
+        KeyTree tree = new KeyTree();
+
+        tree.loadSorted(List.copyOf(expected.values()));
+
+        assertContents(tree, expected, random);
+        while (!expected.isEmpty()) {
+            String key = Objects.requireNonNullElse(expected.ceilingKey(generateKey(random)), expected.lastKey());
+            expected.remove(key);
+            tree.remove(toBytes(key).toByteArray());
+            if (expected.size() % 1000 == 0) {
+                assertContents(tree, expected, random);
+            }
+        }
+    }
+
     private static String generateKey(Random random) {
         // Long shared prefixes, zero bytes and bytes above 127 exercise the ties between truncated keys.
         return Integer.toString(random.nextInt(50_000), 5)

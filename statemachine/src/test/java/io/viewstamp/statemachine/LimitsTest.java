@@ -131,6 +131,10 @@ class LimitsTest {
                 .isBetween(100L, 160L);
         group.advanceTime(4000);
         assertThat(group.getRevision() - group.primary.getInfo().getCompactRevision())
+                .as("a new primary keeps the history for resuming watches")
+                .isBetween(100L, 160L);
+        group.advanceTime(9000);
+        assertThat(group.getRevision() - group.primary.getInfo().getCompactRevision())
                 .isBetween(5L, 10L);
         group.advanceTime(120_000);
         assertThat(group.primary.getInfo().getCompactRevision()).isEqualTo(group.getRevision());

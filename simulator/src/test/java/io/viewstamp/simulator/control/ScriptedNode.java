@@ -10,6 +10,7 @@ import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
 import io.viewstamp.storage.StorageOptions;
+import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -25,6 +26,7 @@ public final class ScriptedNode {
     private SimulatedProcess process;
     private SimulatedNodeRuntime runtime;
     private int replicaLoopCount = 1;
+    private boolean checkpointDamaged;
 
     ScriptedNode(ScriptedCluster cluster, NodeIdentity identity, SplittableRandom random) {
         this.cluster = cluster;
@@ -54,7 +56,9 @@ public final class ScriptedNode {
 
             @Override
             public void onReplicaFailed(long groupId, Throwable cause) {
-                onInternalError(cause);
+                if (!(cause instanceof IOException) || !checkpointDamaged) {
+                    onInternalError(cause);
+                }
             }
 
             @Override
@@ -98,6 +102,14 @@ public final class ScriptedNode {
 
     public void stallReplicaLoop(int index, long durationMillis) {
         runtime.stallReplicaLoop(index, durationMillis * Scheduler.MILLISECOND);
+    }
+
+    /** Flips a bit in the middle of each checkpoint file. */
+    public void damageCheckpoints() {
+        checkpointDamaged = true;
+        disk.listFiles().stream()
+                .filter(name -> name.startsWith("checkpoint-"))
+                .forEach(name -> disk.flipBit(name, disk.getSizeBytes(name) / 2));
     }
 
     public void resetConnections() {

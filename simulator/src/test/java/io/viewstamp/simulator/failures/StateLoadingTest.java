@@ -1,0 +1,120 @@
+package io.viewstamp.simulator.failures;
+
+import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.protocol.TransferPrimaryRequest;
+import io.viewstamp.simulator.control.ScriptedNode;
+import io.viewstamp.statemachine.NamespaceOptions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Replicas that have rejoined their group before their state is in memory. */
+class StateLoadingTest extends ScriptedFailureTest {
+    private static final int KEY_COUNT = 200;
+    private static final long FAST_BYTES_PER_SECOND = 100_000_000;
+    private static final String VALUE = "v".repeat(10_000);
+
+    private void startWithKeys(long minCheckpointLogBytes, long bulkBytesPerSecond) {
+        startCluster(createOptions(NamespaceOptions.DEFAULT, minCheckpointLogBytes, bulkBytesPerSecond, 1000));
+        client.startCalls(KEY_COUNT, 10, index -> client.namespace.putAsync("key" + index, VALUE + index))
+                .forEach(client::await);
+    }
+
+    private static MemberStatus getMember(NamespaceStatus group, String node) {
+        return group.getMembersList().stream()
+                .filter(member -> member.getNode().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private NamespaceStatus getCatalog(String node) {
+        return cluster.run(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+                .getStatus()
+                .getCatalog();
+    }
+
+    private void assertKeysOn(String node) {
+        cluster.waitUntilHealthy(NAMESPACE);
+        cluster.run(
+                node,
+                AdminRequest.newBuilder()
+                        .setTransferPrimary(TransferPrimaryRequest.newBuilder()
+                                .setNamespace(NAMESPACE)
+                                .setNode(node)));
+        assertThat(client.findPrimary()).isEqualTo(node);
+        for (int index = 0; index < KEY_COUNT; index++) {
+            assertThat(client.getValue("key" + index)).isEqualTo(VALUE + index);
+        }
+    }
+
+    @Test
+    void commandsThatCommitDuringTheLoadingOfALongLogExecuteOnce() {
+        startWithKeys(10_000_000, FAST_BYTES_PER_SECOND);
+        ScriptedNode node = cluster.getNode(backups.getFirst());
+
+        node.reboot();
+        List<CompletableFuture<Long>> writes = client.startCalls(500, 2, _ -> client.namespace.putAsync("counter", ""));
+        writes.forEach(client::await);
+
+        assertKeysOn(backups.getFirst());
+        assertThat(client.await(client.namespace.getAsync("counter"))
+                        .orElseThrow()
+                        .version())
+                .isEqualTo(500);
+    }
+
+    @Test
+    void catalogReplicaVotesWhileItsLoadingWaitsForAnotherGroupsRecovery() {
+        startWithKeys(100_000, 100_000);
+        String catalogPrimary = getCatalog(primary).getPrimary();
+        String wiped = backups.stream()
+                .filter(node -> !node.equals(catalogPrimary))
+                .findFirst()
+                .orElseThrow();
+        cluster.getNode(wiped).restartEmpty();
+        cluster.runForMillis(2_000);
+        MemberStatus member = getMember(getCatalog(wiped), wiped);
+        assertThat(member.getStatus()).isEqualTo("normal");
+        assertThat(member.getLoading()).isTrue();
+
+        cluster.getNode(catalogPrimary).kill();
+        cluster.runForMillis(1_000);
+
+        assertThat(getCatalog(wiped).getServing()).isTrue();
+    }
+
+    @Test
+    void recoveryThatCannotFinishDelaysLoadingForALimitedTime() {
+        startWithKeys(100_000, FAST_BYTES_PER_SECOND);
+        String rebooted = backups.getFirst();
+        cluster.getNode(backups.getLast()).kill();
+        cluster.getNode(rebooted).reboot();
+
+        cluster.runForMillis(6_000);
+
+        MemberStatus member = getMember(cluster.getStatus(rebooted, NAMESPACE), rebooted);
+        assertThat(member.getStatus()).isEqualTo("recovering");
+        assertThat(member.getLoading()).isFalse();
+    }
+
+    @Test
+    void checkpointThatIsDamagedBeforeItsLoadingIsReplacedFromOtherMembers() {
+        startWithKeys(100_000, FAST_BYTES_PER_SECOND);
+        ScriptedNode node = cluster.getNode(backups.getFirst());
+        cluster.partition(backups.getFirst());
+        node.reboot();
+        cluster.runForMillis(1_000);
+
+        node.damageCheckpoints();
+        cluster.partition();
+
+        assertKeysOn(backups.getFirst());
+        assertThat(node.disk.listDamagedFiles()).isNotEmpty();
+    }
+}
