@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** Pulls one checkpoint file in checksummed chunks, and resumes at the first missing one after a loss. */
 final class CheckpointDownload {
     static final int CHUNK_BYTES = 256 * 1024;
-    private static final int MIN_WINDOW_BYTES = 8 * CHUNK_BYTES;
     private static final int MAX_WINDOW_BYTES = 64 * CHUNK_BYTES;
 
     /** A window that takes less time doubles, and one that takes more halves, so a slow link queues little. */
@@ -24,13 +23,17 @@ final class CheckpointDownload {
     private final ReplicaContext context;
     private final String source;
     private final long sizeBytes;
+
+    /** Proportional to the size, so that a node's concurrent downloads end together instead of the largest alone. */
+    private final int minWindowBytes;
+
     private final Checkpoints.Receiver receiver;
     private final BulkReplyMonitor monitor;
     private final Map<Long, byte[]> earlyChunks = new HashMap<>();
     private long requestedBytes;
     private long receivedBytes;
     private long writtenBytes;
-    private int windowBytes = MIN_WINDOW_BYTES;
+    private int windowBytes;
     private long windowStartBytes;
     private long windowStartMillis;
     private boolean failed;
@@ -41,6 +44,8 @@ final class CheckpointDownload {
         this.source = source;
         this.opNumber = opNumber;
         this.sizeBytes = sizeBytes;
+        minWindowBytes = Math.clamp(sizeBytes / 5, 2 * CHUNK_BYTES, MAX_WINDOW_BYTES / 2);
+        windowBytes = minWindowBytes;
         receiver = context.host.getCheckpoints().openReceiver(opNumber);
         monitor = new BulkReplyMonitor(context, source, RETRY_MILLIS);
         windowStartMillis = context.clock.getMillis();
@@ -101,7 +106,7 @@ final class CheckpointDownload {
     private void updateWindow() {
         if (writtenBytes - windowStartBytes >= windowBytes) {
             boolean fast = context.clock.getMillisSince(windowStartMillis) < WINDOW_DURATION_MILLIS;
-            windowBytes = Math.clamp(fast ? 2L * windowBytes : windowBytes / 2, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+            windowBytes = Math.clamp(fast ? 2L * windowBytes : windowBytes / 2, minWindowBytes, MAX_WINDOW_BYTES);
             windowStartBytes = writtenBytes;
             windowStartMillis = context.clock.getMillis();
         }

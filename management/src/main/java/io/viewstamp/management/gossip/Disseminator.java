@@ -9,6 +9,8 @@ import io.viewstamp.management.wire.Entry;
 import io.viewstamp.management.wire.EntryHashes;
 import io.viewstamp.management.wire.Envelope;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,9 @@ public final class Disseminator {
             throw new IllegalArgumentException(
                     "bucket hash count=" + hashes.getHashesCount() + " must be " + EntryStore.BUCKET_COUNT);
         }
+        if (Collections.frequency(hashes.getHashesList(), 0L) > EntryStore.BUCKET_COUNT / 2) {
+            sendEntries(sender, listStartEntries(sender, hashes));
+        }
         EntryHashes.Builder offer = EntryHashes.newBuilder();
         for (int index = 0; index < EntryStore.BUCKET_COUNT; index++) {
             if (hashes.getHashes(index) != store.getBucketHash(index)) {
@@ -86,6 +92,18 @@ public final class Disseminator {
             }
         }
         messenger.send(sender, Envelope.newBuilder().setEntryOffer(offer));
+    }
+
+    /** Returns what a node with an empty disk needs to start its recovery, of the entries in its empty buckets. */
+    private List<Entry> listStartEntries(String node, BucketHashes hashes) {
+        return IntStream.range(0, EntryStore.BUCKET_COUNT)
+                .filter(index -> hashes.getHashes(index) == 0)
+                .mapToObj(store::getBucket)
+                .flatMap(Collection::stream)
+                .map(HashedEntry::entry)
+                .filter(entry ->
+                        entry.hasMember() || entry.getGroup().getMembersList().contains(node))
+                .toList();
     }
 
     public void onEntryOffer(String sender, EntryHashes offer) {

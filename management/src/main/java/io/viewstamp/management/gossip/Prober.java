@@ -5,6 +5,7 @@ import io.viewstamp.management.Member.State;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.wire.Ack;
+import io.viewstamp.management.wire.Entries;
 import io.viewstamp.management.wire.Entry;
 import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.management.wire.IndirectAck;
@@ -77,7 +78,14 @@ public final class Prober {
         }
     }
 
+    /** A suspect also receives its suspicion, which anti-entropy would bring only three round trips later. */
     public void sendPing(String node) {
+        MemberEntry entry = membership.findEntry(node);
+        if (entry != null && entry.getSuspect()) {
+            Entries.Builder suspicion =
+                    Entries.newBuilder().addEntries(Entry.newBuilder().setMember(entry));
+            messenger.send(node, Envelope.newBuilder().setEntries(suspicion));
+        }
         messenger.send(node, createPing(""));
     }
 

@@ -326,6 +326,10 @@ public final class GossipManager implements Manager {
                     messenger.setAddress(member.getName(), member.getAddress());
                 }
                 membership.applyEntry(member);
+                if (member.getName().equals(settings.name()) && member.getSuspect() && source != null) {
+                    // The ping carries the refutation. After a split, flooding would not reach the source's side.
+                    prober.sendPing(source);
+                }
             }
             case GROUP -> onDescriptorChanged(entry.getGroup());
             case HINT -> {
