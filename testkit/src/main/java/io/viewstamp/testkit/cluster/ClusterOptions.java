@@ -19,6 +19,7 @@ public final class ClusterOptions {
 
     boolean warmedUp;
     boolean proxied;
+    int nodesPerProxyProcess = 5;
     private int firstProxiedIndex;
     boolean etcdApi;
     boolean httpListener;
@@ -93,6 +94,11 @@ public final class ClusterOptions {
     public ClusterOptions setLastNodesProxied(int count) {
         firstProxiedIndex = nodeCount - count;
         return setProxied(true);
+    }
+
+    public ClusterOptions setNodesPerProxyProcess(int count) {
+        nodesPerProxyProcess = count;
+        return this;
     }
 
     boolean isProxied(int nodeIndex) {

@@ -41,7 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     private final PortAllocator ports = new PortAllocator();
     private final TemporaryDirectory dataRoot;
     private final TemporaryDirectory runtimeRoot;
-    private final FaultProxy proxy = new FaultProxy(ports::allocatePort);
+    private final FaultProxy proxy;
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final List<String> seeds = new CopyOnWriteArrayList<>();
     private final Map<String, LocalNode> nodesByAddress = new ConcurrentHashMap<>();
@@ -50,6 +50,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster(ClusterOptions options) {
         this.options = options;
+        proxy = new FaultProxy(ports::allocatePort, options.nodesPerProxyProcess);
         this.adminTls =
                 options.credentials == null ? null : options.credentials.loadClientTls(ClusterCredentials.ADMIN);
         // Not /tmp, which is often a tmpfs on which syncs are free.

@@ -50,7 +50,7 @@ final class RecoveryUnderLoad implements Scenario {
         // The replica must converge by recovery, not by its replacement.
         options.setReplacementTimeout(Duration.ofHours(1));
         // Proxies for all nodes would overload the machine before the first fault.
-        options.setLastNodesProxied(MAX_MEMBER_COUNT);
+        options.setLastNodesProxied(MAX_MEMBER_COUNT).setNodesPerProxyProcess(size.choose(1, MAX_MEMBER_COUNT));
     }
 
     @Override
