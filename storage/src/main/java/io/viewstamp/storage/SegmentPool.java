@@ -22,6 +22,9 @@ final class SegmentPool {
     private final AtomicInteger createdCount = new AtomicInteger();
     private final AtomicBoolean preparing = new AtomicBoolean();
 
+    /** Used only during the start of a run. */
+    private long unwrittenSegmentCount;
+
     SegmentPool(DataDirectory directory, TaskRunner tasks, long runNumber, int segmentSizeBytes) {
         this.directory = directory;
         this.tasks = tasks;
@@ -41,8 +44,20 @@ final class SegmentPool {
         return directory.openForBlockWriting(getFileName(runNumber, segmentNumber));
     }
 
+    /**
+     * Makes the next {@code segmentCount} segments empty files, which the caller must fill before it writes a manifest.
+     * The creation of the following segment syncs their directory entries.
+     */
+    void skipPrewriting(long segmentCount) {
+        unwrittenSegmentCount = segmentCount;
+    }
+
     /** Creates the segment itself if none is spare, so that a long checkpoint cannot stall the WAL. */
     int acquireSegment() throws IOException {
+        if (unwrittenSegmentCount > 0) {
+            unwrittenSegmentCount--;
+            return createdCount.getAndIncrement();
+        }
         Integer spare = spareSegments.poll();
         return spare != null ? spare : createSegment();
     }

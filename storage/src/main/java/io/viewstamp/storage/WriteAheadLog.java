@@ -61,6 +61,12 @@ final class WriteAheadLog implements Closeable {
 
     /** Writes the initial records on the calling thread, and then replaces the previous run atomically. */
     void startRun(List<WalRecord> records) throws IOException {
+        // The estimate of a rewrite is below its encoded size.
+        long minSizeBytes = records.stream()
+                .filter(WalRecord.Rewrite.class::isInstance)
+                .mapToLong(RecordCodec::estimateSizeBytes)
+                .sum();
+        pool.skipPrewriting(minSizeBytes / options.segmentSizeBytes());
         writer.openFirstSegment();
         for (WalRecord record : records) {
             writeRecord(record, RecordCodec.estimateSizeBytes(record));

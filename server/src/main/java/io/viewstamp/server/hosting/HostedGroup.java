@@ -106,6 +106,12 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         launchReplica(factory);
     }
 
+    /** Starts the first replica of this group on a node that has lost its state. */
+    void startRecovering(Configuration configuration) {
+        deferLoading(0);
+        launchReplica(host -> ViewstampedReplica.startRecovering(host, configuration));
+    }
+
     void restart(StoredReplica stored) {
         log.setStoredState(stored);
         deferLoading(stored.checkpointOpNumber());

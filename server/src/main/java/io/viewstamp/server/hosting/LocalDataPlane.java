@@ -179,7 +179,7 @@ final class LocalDataPlane implements DataPlane {
         postToOwner(groupId, owner -> {
             HostedGroup group = owner.tryAddGroup(groupId);
             if (group != null) {
-                group.start(host -> ViewstampedReplica.startRecovering(host, configuration));
+                group.startRecovering(configuration);
             } else {
                 callReplica(owner, groupId, replica -> replica.onConfigurationAnnounced(configuration));
             }
