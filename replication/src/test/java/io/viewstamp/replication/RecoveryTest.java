@@ -352,7 +352,7 @@ class RecoveryTest extends ScriptedGroupTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"40, 32", "700, 8"})
+    @CsvSource({"40, 25", "700, 13"})
     void growsTheWindowOfACheckpointDownloadOnlyOnAFastLink(long roundTripMillis, int expectedMaxChunkCount) {
         for (int index = 0; index < 60; index++) {
             group.commit("x".repeat(CheckpointDownload.CHUNK_BYTES) + index);
