@@ -76,7 +76,6 @@ public final class ChildProcesses {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readJvmOptions("common"));
         command.addAll(readJvmOptions(profile));
-        command.add(OptimizingCompilers.QUIET_OPTION);
         command.addAll(jvmOptions);
         command.addAll(List.of("-cp", classPath, mainClass.getName()));
         command.addAll(arguments);

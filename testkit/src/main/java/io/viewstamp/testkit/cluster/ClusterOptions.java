@@ -19,8 +19,6 @@ public final class ClusterOptions {
 
     boolean warmedUp;
     boolean proxied;
-    int nodesPerProxyProcess = 5;
-    private int firstProxiedIndex;
     boolean etcdApi;
     boolean httpListener;
     boolean diskFaults;
@@ -78,31 +76,10 @@ public final class ClusterOptions {
         return this;
     }
 
-    /** Returns true if the initial nodes are not pinned, and have more loops than the machine has cores. */
-    public boolean isOversubscribed() {
-        return coresByNode.isEmpty()
-                && nodeCount * (eventLoopCount + 1) > Runtime.getRuntime().availableProcessors();
-    }
-
     /** Makes the nodes advertise addresses of {@link LocalCluster#getProxy()}. */
     public ClusterOptions setProxied(boolean enabled) {
         proxied = enabled;
         return this;
-    }
-
-    /** Like {@link #setProxied}, for the last {@code count} nodes. No fault affects a connection to another node. */
-    public ClusterOptions setLastNodesProxied(int count) {
-        firstProxiedIndex = nodeCount - count;
-        return setProxied(true);
-    }
-
-    public ClusterOptions setNodesPerProxyProcess(int count) {
-        nodesPerProxyProcess = count;
-        return this;
-    }
-
-    boolean isProxied(int nodeIndex) {
-        return proxied && nodeIndex >= firstProxiedIndex;
     }
 
     /** Makes each node serve the etcd API on a port of its own, which no fault of the proxy affects. */

@@ -41,7 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     private final PortAllocator ports = new PortAllocator();
     private final TemporaryDirectory dataRoot;
     private final TemporaryDirectory runtimeRoot;
-    private final FaultProxy proxy;
+    private final FaultProxy proxy = new FaultProxy(ports::allocatePort);
     private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final List<String> seeds = new CopyOnWriteArrayList<>();
     private final Map<String, LocalNode> nodesByAddress = new ConcurrentHashMap<>();
@@ -50,7 +50,6 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster(ClusterOptions options) {
         this.options = options;
-        proxy = new FaultProxy(ports::allocatePort, options.nodesPerProxyProcess);
         this.adminTls =
                 options.credentials == null ? null : options.credentials.loadClientTls(ClusterCredentials.ADMIN);
         // Not /tmp, which is often a tmpfs on which syncs are free.
@@ -304,7 +303,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         int port = ports.allocatePort();
         String directAddress = "127.0.0.1:" + port;
-        String advertisedAddress = options.isProxied(index) ? proxy.addNode(name, port) : directAddress;
+        String advertisedAddress = options.proxied ? proxy.addNode(name, port) : directAddress;
         if (index < SEED_COUNT) {
             seeds.add(advertisedAddress);
         }

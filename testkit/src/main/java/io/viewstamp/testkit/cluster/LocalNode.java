@@ -285,7 +285,8 @@ public final class LocalNode {
             int processorCount = options.eventLoopCount + 1;
             jvmOptions.add("-XX:ActiveProcessorCount=" + processorCount);
             boolean hasWarmUp = options.warmedUp && !launched && settings.index() < options.nodeCount;
-            if (!hasWarmUp && options.isOversubscribed()) {
+            if (!hasWarmUp
+                    && options.nodeCount * processorCount > Runtime.getRuntime().availableProcessors()) {
                 // Every JVM compiles the same code. Without spare cores, C2 starves the event loops for a minute.
                 jvmOptions.add("-XX:TieredStopAtLevel=1");
             }

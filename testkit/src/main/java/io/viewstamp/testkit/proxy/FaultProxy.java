@@ -2,7 +2,6 @@ package io.viewstamp.testkit.proxy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.viewstamp.testkit.cluster.ChildProcesses;
-import io.viewstamp.testkit.cluster.OptimizingCompilers;
 import io.viewstamp.testkit.proxy.ProxyCommand.Listen;
 import io.viewstamp.testkit.proxy.ProxyCommand.SetFault;
 import java.io.IOException;
@@ -31,26 +30,26 @@ public final class FaultProxy implements AutoCloseable {
     /** The label of clients that connect to advertised addresses. */
     public static final String CLIENTS = "clients";
 
+    /** Spreads the two sockets per connection over processes, each with its own file descriptor limit and CPU share. */
+    private static final int NODES_PER_PROCESS = 5;
+
     private record Backend(Process process, int port, Map<String, String> addressesByLabel) {}
 
     private final ObjectMapper mapper = new ObjectMapper();
     private final IntSupplier portAllocator;
-    private final int nodesPerProcess;
     private final List<Process> processes = new ArrayList<>();
     private final Map<String, Backend> backends = new HashMap<>();
 
     /** The rules since the last heal, for processes that start later. */
     private final List<SetFault> rules = new ArrayList<>();
 
-    /** @param nodesPerProcess spreads the connections over processes, each with its own descriptor limit and CPU share */
-    public FaultProxy(IntSupplier portAllocator, int nodesPerProcess) {
-        this.nodesPerProcess = nodesPerProcess;
+    public FaultProxy(IntSupplier portAllocator) {
         this.portAllocator = portAllocator;
     }
 
     /** Returns the HOST:PORT address that the node listening on the loopback port backendPort must advertise. */
     public synchronized String addNode(String node, int backendPort) {
-        if (backends.size() % nodesPerProcess == 0) {
+        if (backends.size() % NODES_PER_PROCESS == 0) {
             Process process = startProcess();
             processes.add(process);
             rules.forEach(rule -> execute(List.of(process), rule));
@@ -113,7 +112,6 @@ public final class FaultProxy implements AutoCloseable {
         return ChildProcesses.start(new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UseSerialGC",
-                        OptimizingCompilers.QUIET_OPTION,
                         "-XX:-UsePerfData",
                         "-Xmx256m",
                         "-XX:MaxDirectMemorySize=4g",

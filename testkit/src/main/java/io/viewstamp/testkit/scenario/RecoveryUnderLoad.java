@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 final class RecoveryUnderLoad implements Scenario {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryUnderLoad.class);
     private static final String NAMESPACE = "large";
-    private static final int MAX_MEMBER_COUNT = 5;
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(5);
     private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
     private static final Duration REFUSAL_DURATION = Duration.ofMillis(1500);
@@ -48,23 +47,12 @@ final class RecoveryUnderLoad implements Scenario {
     @Override
     public void configureCluster(ClusterOptions options, ScenarioSize size) {
         // The replica must converge by recovery, not by its replacement.
-        options.setReplacementTimeout(Duration.ofHours(1));
-        // Proxies for all nodes would overload the machine before the first fault.
-        options.setLastNodesProxied(MAX_MEMBER_COUNT).setNodesPerProxyProcess(size.choose(1, MAX_MEMBER_COUNT));
+        options.setProxied(true).setReplacementTimeout(Duration.ofHours(1));
     }
 
     @Override
     public void arrangeGroups(ScenarioRun run) {
         run.cluster.getAdmin().setBalancerPaused(true);
-        moveToProxiedNodes(run, 3);
-    }
-
-    private static void moveToProxiedNodes(ScenarioRun run, int memberCount) {
-        List<String> members = run.cluster.getNodes().reversed().stream()
-                .limit(memberCount)
-                .map(LocalNode::getName)
-                .toList();
-        run.cluster.getAdmin().moveNamespace(NAMESPACE, members);
     }
 
     @Override
@@ -160,7 +148,7 @@ final class RecoveryUnderLoad implements Scenario {
     /** With five members, another one takes over as the source. */
     private static void recoverWithDeadSource(ScenarioRun run) throws InterruptedException {
         run.observer.waitUntilHealthy();
-        moveToProxiedNodes(run, MAX_MEMBER_COUNT);
+        run.cluster.getAdmin().resizeNamespace(NAMESPACE, 5);
         Roles roles = chooseRoles(run);
         long startNanos = startSlowRecovery(run, roles);
         LocalNode source = killSourceDuringTransfer(run, roles);

@@ -6,7 +6,6 @@ import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
-import io.viewstamp.testkit.cluster.OptimizingCompilers;
 import io.viewstamp.testkit.etcd.ViewstampEtcdDriver;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.LoadSettings;
@@ -57,8 +56,7 @@ final class ScenarioRunner {
         LOG.info("starting {} nodes", workload.nodeCount());
         CoreAssignment cores = CoreAssignment.assignCores(
                 CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount());
-        ClusterOptions options = createClusterOptions(workload, cores);
-        try (LocalCluster cluster = LocalCluster.start(options);
+        try (LocalCluster cluster = LocalCluster.start(createClusterOptions(workload, cores));
                 ClusterObserver observer = new ClusterObserver(cluster);
                 LoadRun load = new LoadRun(createLoadSettings(workload, cluster, cores))) {
             ScenarioRun run = new ScenarioRun(size, seed, cluster, observer, load, report);
@@ -67,9 +65,6 @@ final class ScenarioRunner {
             scenario.arrangeGroups(run);
             load.prepareWorkers();
             load.startLoadWithWarmUp(Duration.ofMillis(Math.round(1000 * workload.warmUpSeconds())));
-            if (size == ScenarioSize.FULL && options.isOversubscribed()) {
-                OptimizingCompilers.stopInChildProcesses();
-            }
             injectFaults(run, workload);
             return checkHistory(run);
         }

@@ -40,7 +40,7 @@ class FaultProxyTest {
     private record Connection(Socket source, Socket node) {}
 
     private final PortAllocator ports = new PortAllocator();
-    private final FaultProxy proxy = new FaultProxy(ports::allocatePort, 5);
+    private final FaultProxy proxy = new FaultProxy(ports::allocatePort);
     private final List<Socket> sockets = new ArrayList<>();
     private final int backendPort = ports.allocatePort();
     private ServerSocket backend;
