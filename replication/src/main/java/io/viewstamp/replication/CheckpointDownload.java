@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Pulls one checkpoint file in checksummed chunks, and resumes at the first missing one after a loss. */
 final class CheckpointDownload {
     static final int CHUNK_BYTES = 256 * 1024;
+    private static final int MIN_WINDOW_BYTES = 2 * CHUNK_BYTES;
     private static final int MAX_WINDOW_BYTES = 64 * CHUNK_BYTES;
 
-    /** A window that takes less time doubles, and one that takes more halves, so a slow link queues little. */
+    /** A window that takes less time doubles, and one that takes twice as long halves, so a slow link queues little. */
     private static final long WINDOW_DURATION_MILLIS = 500;
 
     private static final long RETRY_MILLIS = 1_000;
@@ -23,9 +24,6 @@ final class CheckpointDownload {
     private final ReplicaContext context;
     private final String source;
     private final long sizeBytes;
-
-    /** Proportional to the size, so that a node's concurrent downloads end together instead of the largest alone. */
-    private final int minWindowBytes;
 
     private final Checkpoints.Receiver receiver;
     private final BulkReplyMonitor monitor;
@@ -44,8 +42,8 @@ final class CheckpointDownload {
         this.source = source;
         this.opNumber = opNumber;
         this.sizeBytes = sizeBytes;
-        minWindowBytes = Math.clamp(sizeBytes / 5, 2 * CHUNK_BYTES, MAX_WINDOW_BYTES / 2);
-        windowBytes = minWindowBytes;
+        // With equal windows, the largest of a node's downloads would end long after the others.
+        windowBytes = Math.clamp(sizeBytes / 5, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES / 2);
         receiver = context.host.getCheckpoints().openReceiver(opNumber);
         monitor = new BulkReplyMonitor(context, source, RETRY_MILLIS);
         windowStartMillis = context.clock.getMillis();
@@ -105,8 +103,12 @@ final class CheckpointDownload {
 
     private void updateWindow() {
         if (writtenBytes - windowStartBytes >= windowBytes) {
-            boolean fast = context.clock.getMillisSince(windowStartMillis) < WINDOW_DURATION_MILLIS;
-            windowBytes = Math.clamp(fast ? 2L * windowBytes : windowBytes / 2, minWindowBytes, MAX_WINDOW_BYTES);
+            long durationMillis = context.clock.getMillisSince(windowStartMillis);
+            if (durationMillis < WINDOW_DURATION_MILLIS) {
+                windowBytes = Math.min(2 * windowBytes, MAX_WINDOW_BYTES);
+            } else if (durationMillis > 2 * WINDOW_DURATION_MILLIS) {
+                windowBytes = Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
+            }
             windowStartBytes = writtenBytes;
             windowStartMillis = context.clock.getMillis();
         }

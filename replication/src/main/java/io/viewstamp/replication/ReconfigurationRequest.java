@@ -58,12 +58,13 @@ final class ReconfigurationRequest {
     }
 
     /**
-     * Returns true if every learner and a quorum of the next configuration are caught up. A change that removes a
+     * Returns true if every learner and a quorum of both configurations are caught up. A change that removes a
      * caught-up member needs all the next members, because it would otherwise lower the number of tolerated failures.
      */
     boolean isReady(List<String> caughtUpBackups) {
         List<String> current = context.getMembers();
-        if (!members.stream().allMatch(node -> current.contains(node) || isLearnerCaughtUp(node))) {
+        if (caughtUpBackups.size() + 1 < context.getQuorumSize()
+                || !members.stream().allMatch(node -> current.contains(node) || isLearnerCaughtUp(node))) {
             return false;
         }
         List<String> laggingBackups = new ArrayList<>(context.getOtherMembers());

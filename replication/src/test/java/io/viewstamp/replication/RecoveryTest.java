@@ -11,6 +11,8 @@ import io.viewstamp.replication.Message.DoViewChange;
 import io.viewstamp.replication.Message.PrepareOk;
 import io.viewstamp.replication.Message.RecoveryPollResponse;
 import io.viewstamp.replication.Message.StartView;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,23 +354,27 @@ class RecoveryTest extends ScriptedGroupTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"40, 25", "700, 13"})
-    void growsTheWindowOfACheckpointDownloadOnlyOnAFastLink(long roundTripMillis, int expectedMaxChunkCount) {
+    @CsvSource({"40, 25, 25", "700, 13, 13", "1200, 13, 7"})
+    void growsTheWindowOfACheckpointDownloadOnAFastLinkAndShrinksItOnASlowOne(
+            long roundTripMillis, int expectedMaxChunkCount, int expectedSecondChunkCount) {
         for (int index = 0; index < 60; index++) {
             group.commit("x".repeat(CheckpointDownload.CHUNK_BYTES) + index);
         }
         a.writeCheckpoint();
         group.run(2 * Timeouts.LOG_TRIM_DELAY_MILLIS);
-        group.holdRule = packet -> packet.is(CheckpointChunk.class);
+        group.holdRule = packet -> packet.envelope().message().isBulk();
         c.wipe(group.initial);
-        int maxChunkCount = 0;
+        List<Integer> chunkCounts = new ArrayList<>();
         for (int round = 0; round < 20; round++) {
             group.run(roundTripMillis);
-            maxChunkCount = Math.max(maxChunkCount, group.held.size());
+            chunkCounts.add((int) group.held.stream()
+                    .filter(packet -> packet.is(CheckpointChunk.class))
+                    .count());
             group.deliverHeld();
         }
 
         assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
-        assertThat(maxChunkCount).isEqualTo(expectedMaxChunkCount);
+        assertThat(Collections.max(chunkCounts)).isEqualTo(expectedMaxChunkCount);
+        assertThat(chunkCounts.get(1)).isEqualTo(expectedSecondChunkCount);
     }
 }
