@@ -51,9 +51,6 @@ public interface Manager {
     /** Returns the random, non-zero id of this run of the manager, which {@link Member#processId} spreads. */
     long getProcessId();
 
-    /** Returns true once this node's state has matched that of a peer, so that a missing descriptor is meaningful. */
-    boolean isSynchronized();
-
     /** Returns every known node, this one included, ordered by name. */
     List<Member> getMembers();
 

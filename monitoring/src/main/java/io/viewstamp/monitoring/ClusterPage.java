@@ -124,13 +124,20 @@ final class ClusterPage {
                     member.getNode());
         } else {
             html.append(
-                    "<span class='tag {}'>{} {}</span> ", getSeverity(member), member.getNode(), member.getStatus());
+                    "<span class='tag {}'>{} {}</span> ",
+                    getSeverity(member),
+                    member.getNode(),
+                    describeStatus(member));
         }
+    }
+
+    static String describeStatus(MemberStatus member) {
+        return member.getStatus() + (member.getLoading() ? ", loading" : "");
     }
 
     static String getSeverity(MemberStatus member) {
         return switch (member.getStatus()) {
-            case "normal" -> "";
+            case "normal" -> member.getLoading() ? "warning" : "";
             case "unreachable" -> "bad";
             default -> "warning";
         };

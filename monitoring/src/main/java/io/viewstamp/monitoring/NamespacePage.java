@@ -54,7 +54,7 @@ final class NamespacePage {
                     "<tr class='{}'><td>{}<td>{}{}",
                     ClusterPage.getSeverity(member),
                     member.getNode(),
-                    member.getStatus(),
+                    ClusterPage.describeStatus(member),
                     member.getNode().equals(group.getPrimary()) ? ", primary" : "");
             for (long value :
                     List.of(member.getEpoch(), member.getView(), member.getOpNumber(), member.getCommitNumber())) {

@@ -4,14 +4,19 @@ import io.viewstamp.storage.Storage.CheckpointLoader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a checkpoint file: magic number, version, group id, op-number, content and a seal over all of it. */
 final class CheckpointFormat {
     static final int BUFFER_SIZE_BYTES = 32 << 10;
 
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointFormat.class);
     private static final int MAGIC = 0x56534350;
     private static final int VERSION = 1;
     private static final int HEADER_SIZE_BYTES = 24;
@@ -60,12 +65,19 @@ final class CheckpointFormat {
         }
     }
 
-    /** Passes the content of a verified file to {@code loader}. */
-    static <T> T loadContent(DataDirectory directory, CheckpointFile file, CheckpointLoader<T> loader)
+    /** Passes the content of a verified file to {@code loader}. Returns null if that rejects it, and throws I/O errors. */
+    static <T> @Nullable T loadContent(DataDirectory directory, CheckpointFile file, CheckpointLoader<T> loader)
             throws IOException {
         try (DataFile input = directory.openForReading(file.getName())) {
             long endPosition = file.getSizeBytes() - Checksums.SEAL_SIZE_BYTES;
-            return loader.load(new BufferedInputStream(new ContentStream(input, endPosition), BUFFER_SIZE_BYTES));
+            try {
+                return loader.load(new BufferedInputStream(new ContentStream(input, endPosition), BUFFER_SIZE_BYTES));
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot decode {}: {}", file, e.toString());
+                return null;
+            }
         }
     }
 
@@ -91,7 +103,12 @@ final class CheckpointFormat {
                 return -1;
             }
             int count = (int) Math.min(length, endPosition - position);
-            input.read(position, target, offset, count);
+            try {
+                input.read(position, target, offset, count);
+            } catch (IOException e) {
+                // A decoder reports invalid content as IOException.
+                throw new UncheckedIOException(e);
+            }
             position += count;
             return count;
         }

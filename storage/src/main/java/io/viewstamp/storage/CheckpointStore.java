@@ -122,12 +122,7 @@ final class CheckpointStore {
             LOG.warn("{} has a wrong checksum or header", file);
             return null;
         }
-        try {
-            return CheckpointFormat.loadContent(directory, file, loader);
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("Cannot load {}: {}", file, e.toString());
-            return null;
-        }
+        return CheckpointFormat.loadContent(directory, file, loader);
     }
 
     void preserveDamaged(CheckpointFile file) throws IOException {

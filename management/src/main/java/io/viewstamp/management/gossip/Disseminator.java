@@ -32,7 +32,7 @@ public final class Disseminator {
     /** A larger batch consists mostly of entries that the peers already have, so it is left to anti-entropy. */
     private static final int MAX_QUEUED_ENTRIES = 256;
 
-    /** Every peer would send a starting node the same entries, so it asks one at a time, for at most this long. */
+    /** Every peer would send a starting node the same entries, so its pings start one exchange per this timeout. */
     private static final long FIRST_EXCHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
     private record QueuedEntry(Entry entry, @Nullable String source) {}
@@ -42,7 +42,10 @@ public final class Disseminator {
     private final EntryStore store;
     private final Membership membership;
     private final Map<String, QueuedEntry> queue = new LinkedHashMap<>();
+
+    /** True once this node has held everything that some peer held. */
     private boolean exchangeCompleted;
+
     private long nextFirstExchangeNanos;
 
     public Disseminator(ManagerHost host, Messenger messenger, EntryStore store, Membership membership) {
@@ -51,11 +54,6 @@ public final class Disseminator {
         this.store = store;
         this.membership = membership;
         nextFirstExchangeNanos = host.getNanoTime();
-    }
-
-    /** Returns true once this node has held everything that some peer held. */
-    public boolean hasCompletedExchange() {
-        return exchangeCompleted;
     }
 
     public void floodEntry(Entry entry, @Nullable String source) {

@@ -197,13 +197,6 @@ public final class GossipManager implements Manager {
     }
 
     @Override
-    public boolean isSynchronized() {
-        return disseminator.hasCompletedExchange()
-                || (membership.getEntries().size() == 1
-                        && settings.seeds().stream().allMatch(settings.address()::equals));
-    }
-
-    @Override
     public List<Member> getMembers() {
         return membership.getEntries().stream().map(this::toMember).toList();
     }

@@ -137,10 +137,10 @@ final class GroupCheckpoints implements Checkpoints {
         immediateLoadingRequired = true;
     }
 
-    /** A learner loads before it installs, so that no member is replaced by one that cannot decode the state. */
+    /** Only a replica that has lost its state installs a checkpoint undecoded; an invalid one then replaces nothing. */
     @Override
     public Receiver openReceiver(long opNumber) {
-        boolean deferred = group.isRecovering() && !immediateLoadingRequired;
+        boolean deferred = group.hasLostState() && !immediateLoadingRequired;
         CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
             if (deferred) {
                 return () -> group.deferLoading(opNumber);

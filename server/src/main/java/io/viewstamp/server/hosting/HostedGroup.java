@@ -61,7 +61,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     private @Nullable Replica replica;
     private @Nullable GroupService service;
 
-    /** Takes the place of {@link #service} until the state is in memory. */
+    /** Replaces {@link #service} until the state is in memory. */
     private @Nullable StateLoader loader;
 
     private @Nullable ReplicaReport report;
@@ -206,6 +206,10 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         } else {
             restart(stored);
         }
+    }
+
+    boolean hasLostState() {
+        return report != null && report.stateLost();
     }
 
     boolean isRecovering() {

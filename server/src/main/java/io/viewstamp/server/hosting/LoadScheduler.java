@@ -4,29 +4,33 @@ import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Starts the {@link StateLoader}s of one loop's backups, one at a time. They wait while a replica of the loop recovers,
+ * Starts the {@link StateLoader}s of one loop's backups, a few at a time. They wait while a replica of the loop recovers,
  * because its group tolerates one failure fewer until then. A primary starts its own loader at once.
  */
 final class LoadScheduler {
     /** A recovery may wait for an absent member indefinitely. */
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Lets decoding overlap execution, and bounds the length of a loop iteration. */
+    private static final int MAX_STARTED_COUNT = 3;
+
     private LoadScheduler() {}
 
     static void startNextLoader(Collection<HostedGroup> groups) {
         HostedGroup oldest = null;
         long oldestAgeNanos = -1;
+        int startedCount = 0;
         for (HostedGroup group : groups) {
             StateLoader loader = group.getLoader();
             if (loader != null && loader.isStarted()) {
-                return;
-            }
-            if (loader != null && loader.getAgeNanos() > oldestAgeNanos) {
+                startedCount++;
+            } else if (loader != null && loader.getAgeNanos() > oldestAgeNanos) {
                 oldest = group;
                 oldestAgeNanos = loader.getAgeNanos();
             }
         }
         if (oldest != null
+                && startedCount < MAX_STARTED_COUNT
                 && (oldestAgeNanos >= MAX_DELAY_NANOS || groups.stream().noneMatch(HostedGroup::isRecovering))) {
             oldest.startLoader();
         }
