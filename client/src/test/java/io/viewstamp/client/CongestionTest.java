@@ -73,13 +73,18 @@ class CongestionTest extends ScriptedTest {
     }
 
     @Test
-    void lateAnswersWithoutRetransmissionsDelayNoCall() {
+    void withoutRetransmissionsOnlyVeryLateAnswersCauseBatches() {
         a.losesPackets = false;
         readWithDelay(0);
         readWithDelay(250);
         readWithDelay(250);
 
         assertThat(countBatches(20)).isEqualTo(20);
+
+        readWithDelay(800);
+        readWithDelay(800);
+
+        assertThat(countBatches(20)).isBetween(2, 5);
     }
 
     @ParameterizedTest

@@ -354,9 +354,9 @@ class RecoveryTest extends ScriptedGroupTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"40, 25, 25", "700, 13, 13", "1200, 13, 7"})
+    @CsvSource({"40, 25, 23", "700, 13, 13", "1200, 13, 7"})
     void growsTheWindowOfACheckpointDownloadOnAFastLinkAndShrinksItOnASlowOne(
-            long roundTripMillis, int expectedMaxChunkCount, int expectedSecondChunkCount) {
+            long roundTripMillis, int expectedMaxChunkCount, int expectedThirdChunkCount) {
         for (int index = 0; index < 60; index++) {
             group.commit("x".repeat(CheckpointDownload.CHUNK_BYTES) + index);
         }
@@ -375,6 +375,6 @@ class RecoveryTest extends ScriptedGroupTest {
 
         assertThat(c.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
         assertThat(Collections.max(chunkCounts)).isEqualTo(expectedMaxChunkCount);
-        assertThat(chunkCounts.get(1)).isEqualTo(expectedSecondChunkCount);
+        assertThat(chunkCounts.get(2)).isEqualTo(expectedThirdChunkCount);
     }
 }

@@ -14,6 +14,9 @@ final class SendPacer {
     /** Just below Linux's minimum retransmission timeout, which is what a lost packet costs on such a connection. */
     private static final long MIN_STALL_NANOS = 190 * MILLISECOND_NANOS;
 
+    /** Without packet loss, only a node that is this far behind gains more from batches than its clients lose. */
+    private static final long MIN_OVERLOAD_STALL_NANOS = 700 * MILLISECOND_NANOS;
+
     /** A stall adds this penalty, and only the excess is an interval, so a single stall delays no call. */
     private static final long STALL_PENALTY_NANOS = 300 * MILLISECOND_NANOS;
 
@@ -91,7 +94,9 @@ final class SendPacer {
         lastAnswerNanos = nowNanos;
         boolean late = silenceNanos >= baseSilenceNanos + MIN_STALL_NANOS;
         baseSilenceNanos = Math.min(silenceNanos, baseSilenceNanos + baseSilenceNanos / 16 + MILLISECOND_NANOS);
-        if (late && nowNanos - silenceNanos >= lastStallEndNanos && lossDetector.hasRecentLoss(nowNanos)) {
+        if (late
+                && nowNanos - silenceNanos >= lastStallEndNanos
+                && (silenceNanos >= MIN_OVERLOAD_STALL_NANOS || lossDetector.hasRecentLoss(nowNanos))) {
             recordStall(nowNanos);
         } else if (!late && nowNanos >= nextDecayNanos) {
             int divisor = silenceNanos <= UNQUEUED_ANSWER_NANOS ? UNQUEUED_DECAY_DIVISOR : DECAY_DIVISOR;
