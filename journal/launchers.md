@@ -26,3 +26,7 @@ I expected the ahead-of-time cache to win. Its class loading log showed picocli 
 because of picocli's Java 5 class files. The static archive is the choice. Its training run executes real commands
 against a private node, and adds about 10 s of CPU time to a build. Only the named subcommand is registered with
 picocli; that was not measured by itself.
+
+Picocli was missing from the static archive too, which I noticed only much later: the class list's `@` lines link its classes, and
+the JVM skips old classes that are linked. The launcher now deletes those lines, which leaves 32 skipped classes instead of 168. For a
+node's recovery, an ahead-of-time cache again saved no CPU time (3.9 and 4.3 s against 3.7 and 4.3).

@@ -133,7 +133,8 @@ skipped progress checks after a reconfiguration.
 - **The four of the second row (check).** A node with a full disk syncs entries until it has to extend a file. It took part in a
   reconfiguration more than 100 ms after the injection, and failed afterwards. Its fault now starts at its first failed
   write, so the 100 ms count from then, and until then it does not count as faulty. The final reads can be skipped for the
-  same reason. This change followed the failures, and **has had no second reader**.
+  same reason. This change followed the failures. A second reader found it **less strict** but justified, since the old check demanded
+  the impossible. An excused run has no final reads that could reveal a lost write; its history is still checked.
 - **127533255 (product).** 133 ms after the faults, a group of five replaced a healthy member with a learner. The primary's disk was
   stalled and one backup was paused, both still undetected, and the learner was cut off from the two healthy backups but not
   from the primary. The three that were left could not change the view, and the group served nothing while the faults
