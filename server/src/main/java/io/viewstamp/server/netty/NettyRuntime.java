@@ -137,8 +137,10 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
     @Override
     public void close() {
         executors.forEach(ExecutorService::shutdown);
+        // A loop that is shutting down rejects the connections that the acceptor has passed to it.
+        acceptorGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly(10, TimeUnit.SECONDS);
+        replicaGroup.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly(10, TimeUnit.SECONDS));
         List<Future<?>> terminations = List.of(
-                acceptorGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS),
                 controlGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS),
                 replicaGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS));
         terminations.forEach(termination -> termination.awaitUninterruptibly(10, TimeUnit.SECONDS));
