@@ -26,6 +26,9 @@ final class ProtocolInvariants {
         /** The members that have held the state at the start of the epoch. */
         final Set<String> startedMembers = new HashSet<>();
 
+        /** By member, the last normal view of its latest report, from any of its processes. */
+        final Map<String, Long> lastNormalViews = new HashMap<>();
+
         long highestServingView;
     }
 
@@ -39,7 +42,7 @@ final class ProtocolInvariants {
         Configuration configuration = report.configuration();
         boolean firstOfEpoch = !epochs.containsKey(configuration.epoch());
         Epoch epoch = epochs.computeIfAbsent(configuration.epoch(), _ -> new Epoch());
-        recordReport(epoch, node, previous, report);
+        recordReport(epoch, node, report);
 
         long initialOpNumber = epoch.initialOpNumbers.getOrDefault(report.lastNormalView(), 0L);
         if (report.lastNormalView() > 0 && report.opNumber() < initialOpNumber) {
@@ -69,14 +72,16 @@ final class ProtocolInvariants {
         epochs.values().forEach(epoch -> epoch.minRecoveredViews.remove(node));
     }
 
-    private static void recordReport(Epoch epoch, String node, @Nullable ReplicaReport previous, ReplicaReport report) {
+    private static void recordReport(Epoch epoch, String node, ReplicaReport report) {
         Configuration configuration = report.configuration();
         if (report.serving()) {
             epoch.highestServingView = Math.max(epoch.highestServingView, report.view());
         }
-        // A primary that crashed before its view was durable starts it again, and may leave it within the same step.
+        // A primary that crashed before its view was durable starts it again, and may leave it or stop before
+        // its next report.
+        Long previousNormalView = epoch.lastNormalViews.put(node, report.lastNormalView());
         boolean startedView = (report.status() == ReplicaStatus.NORMAL && !report.serving())
-                || (previous != null && previous.lastNormalView() < report.lastNormalView());
+                || (previousNormalView != null && previousNormalView < report.lastNormalView());
         if (startedView && configuration.getPrimary(report.lastNormalView()).equals(node)) {
             // The last entry may be the view's own first one.
             epoch.initialOpNumbers.merge(report.lastNormalView(), report.opNumber() - 1, Math::min);
