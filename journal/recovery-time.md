@@ -1,8 +1,10 @@
 # Recovery time under full load
 
 **Problem.** In `recovery-under-load`, a replica of 50 MB must be normal within 5 s of its process's launch, after a reboot and after a
-wipe. Its node recovers about 17 groups with 100-200 MB at once, on a machine that `forlane` and the proxies saturate. **The limit is
-still missed.**
+wipe. Its node recovers about 17 groups with 100-200 MB at once, on a machine that `forlane` and the proxies saturate. **The reboot now meets the limit, and the
+wipe met it in one of two runs;** see [Deferred loading](#deferred-loading).
+
+## First round
 
 Each row is **one** full-size run. The rows marked * restarted one node by hand in a running scenario.
 
@@ -19,9 +21,9 @@ Each row is **one** full-size run. The rows marked * restarted one node by hand 
 The seeds differ in what else the node hosts, so the last row shows no gain. In the one before, the large namespace finished 3 s after
 the small ones; in the last, 1 s after, beside a second large one. The group's p99 during the recovery was 1.5-1.7 times its baseline.
 
-All rows but the first ran with starved proxies (`scenarios.md`), through which the transfers pass. No run has followed that fix.
+All rows but the first ran with starved proxies (`scenarios.md`), through which the transfers pass. Fixing that did not help: 68be89b took 8.5 and 12.3 s.
 
-## Profile
+### Profile
 
 The limit is CPU. A wiped node's threads ran for 4.4 s and waited 1.4 times as long for a core, because they share one process's weight.
 
@@ -34,9 +36,44 @@ The limit is CPU. A wiped node's threads ran for 4.4 s and waited 1.4 times as l
 | Collector | 0.6 | Grows the heap from 64 MB |
 | Main | 0.45 | JVM start and options |
 
-After a reboot the node listens only when it has read its WAL, loaded every checkpoint and executed every log; the protocol then takes
+After a reboot the node listened only when it had read its WAL, loaded every checkpoint and executed every log; the protocol then took
 0.8 s. Huge pages and a larger initial heap made the start slower or no faster, since the first touch of memory is slow on these VMs.
 
-**Not tried,** with estimated savings: a fresh checkpoint at the source instead of an old one and its log (0.7 s of CPU); an ahead-of-time
-cache for nodes (0.5 s); executing stored logs off the loop, or listening before they are executed (up to 2 s after a reboot). Counting
-from the first accepted connection would pass the reboot, but is a weaker test.
+## Deferred loading
+
+With the load lowered to 2%, the same node still needed 4.0 and 4.3 s, for 5.5 and 7.1 s of CPU; about a quarter of that was the first touch of
+memory. So no scheduling could meet the limit, and work had to leave the critical path. A replica needs its checkpoint and log on disk to
+vote, and its state in memory only to serve. `StateLoader` now builds the state after the replica has rejoined.
+
+Each row is **one** restart, two where two times are given, of one node with 270 MB in a running scenario (seed 501). The length of the large
+namespace's log varied between them.
+
+| Change, cumulative | Proxied nodes | Reboot (s) | Wipe (s) | CPU until normal (s) |
+|---|---|---|---|---|
+| None (68be89b), under a profiler | 60 | 11.7 | 14.9 | 9.0, 11.0 |
+| Deferred loading; the tree is built from sorted records | 60 | 5.2 | 6.9 | 3.3, 4.8 |
+| The next log request precedes the sync; no protobuf descriptors or flight recorder at the start | 60 | 4.3 | 6.0 | 2.9, 4.4 |
+| Picocli in the class data archive; one first gossip exchange at a time | 60 | 4.3 | 6.2, 6.6 | 2.8, 4.2-4.8 |
+| Not kept: a lighter set-up, see below; another node | 5 | under 5 | 5.7 | |
+| An empty node gets its own groups' descriptors first; a download's window follows its size | 5 | 4.2 | 4.0, 3.7 | 3.0, 3.9 |
+| A wiped replica also defers a log without a checkpoint; a start does not prewrite the segments that it fills | 5 | 2.5 | 3.2 | 2.2, 3.4 |
+
+Whole runs with the original set-up:
+
+| Commit, seed | Reboot (s) | Wipe (s) | All of the node's replicas loaded (s) |
+|---|---|---|---|
+| 701ceff, 601 | 2.8 | 4.7 | 7.5, 9.0 |
+| e492bc6, 611; the node also hosts the busiest namespace, another 50 MB | 4.1 | **5.7** | 9.5, 11.2 |
+
+- **What it costs.** "Normal" no longer includes the loading, so the limit covers less work than before; a second reader therefore calls the test
+  less strict, although it matches the protocol's definition. A view change or a handover may choose a replica that is still loading. Loading also
+  competes with live traffic now: a rolling restart under load took 13 s per node instead of 5.7, with one loader at a time. Three now run at once.
+- **Two defects that a second reader found** before any run did. A rebooted replica could replace its good state with a received checkpoint that
+  has a valid checksum but does not decode; now only a replica without state installs one undecoded. And a read error during loading discarded the
+  state; it now fails the storage, which reopens. Only the second has a test.
+- **Not kept: a lighter set-up** (fb430b7, ab8d4be and 2889874, removed by 4a4de3c). It proxied only the large group's nodes, and stopped C2 in all JVMs
+  after the warm-up. The second reader found both less strict.
+- **No gain:** an ahead-of-time cache, higher compilation thresholds, less inlining in C1, a small young generation, and no bytecode verification.
+
+What remains is mostly a cold JVM: the main thread, the control loop and C1 take half of the CPU time, and the process gets about 0.7 cores. The
+largest group finishes about 1 s after the others. **Not tried:** fetching its log during its download, and a fresh checkpoint at the source.

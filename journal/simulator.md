@@ -146,6 +146,11 @@ skipped progress checks after a reconfiguration.
 changes no check. Seed 127533255 and the seeds 1,000 to 4,999 pass with it. One of those counted
 `liveness.majority_lost_by_reconfiguration`, so that exemption is still in use: members can fail after they have synced the no-op.
 
+At 531f346, 99,999 of the 100,000 seeds from 300,000,000 passed. In **300030789** the check was wrong, as in 12001546: a primary started view 1 in
+memory only, and later again through a group recovery, with every committed entry but a shorter uncommitted suffix. A recovering replica reports its new
+view only once that is durable, and this one's storage failed in between, so the check still demanded the first start's log. It now compares last normal
+views across a node's processes. The other seeds were not repeated.
+
 ## The cost of a seed
 
 A million seeds on one machine take about 55 CPU-hours. The aim was a seed several times cheaper with the same events. **It was
