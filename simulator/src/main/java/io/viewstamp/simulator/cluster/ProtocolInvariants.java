@@ -29,6 +29,9 @@ final class ProtocolInvariants {
         /** By member, the last normal view of its latest report, from any of its processes. */
         final Map<String, Long> lastNormalViews = new HashMap<>();
 
+        /** The views that have served or that a backup has entered. A second start cannot lower their bound. */
+        final Set<Long> establishedViews = new HashSet<>();
+
         long highestServingView;
     }
 
@@ -82,9 +85,13 @@ final class ProtocolInvariants {
         Long previousNormalView = epoch.lastNormalViews.put(node, report.lastNormalView());
         boolean startedView = (report.status() == ReplicaStatus.NORMAL && !report.serving())
                 || (previousNormalView != null && previousNormalView < report.lastNormalView());
-        if (startedView && configuration.getPrimary(report.lastNormalView()).equals(node)) {
+        boolean wasPrimary = configuration.getPrimary(report.lastNormalView()).equals(node);
+        if (startedView && wasPrimary && !epoch.establishedViews.contains(report.lastNormalView())) {
             // The last entry may be the view's own first one.
             epoch.initialOpNumbers.merge(report.lastNormalView(), report.opNumber() - 1, Math::min);
+        }
+        if (report.serving() || !wasPrimary) {
+            epoch.establishedViews.add(report.lastNormalView());
         }
         if (report.status() == ReplicaStatus.RECOVERING) {
             epoch.minRecoveredViews.putIfAbsent(node, epoch.highestServingView);
