@@ -43,5 +43,25 @@ them at idle priority. None had a history violation or changed an unrelated view
   has two other changes, so it overstates their gain by an unknown amount.
 - **Class loading.** Nodes now start from the class data archive, whose training run includes a failover. Not measured by itself.
 
-**Not tried:** connections to the next primary in advance, which would double their number; compiler threads at a lower priority; huge pages,
-which would shorten the kernel's teardown of a killed node.
+## Second round
+
+Again **one** run each of seed 301, on another VM, with builds beside them.
+
+| Change | Kill p99 | Pause p99 | Read p99 of all namespaces | Failed operations |
+|---|---|---|---|---|
+| Huge pages; a client probes only the successor of a dead primary, and batches only after retransmissions | 2,736 ms | 1,022 ms | 1,412 ms | 0 |
+| Not kept: the nodes on C1 and at a third of the CPU weight | 6,042 ms | 2,062 ms | 3,406 ms | 7,954 |
+| The first row, a window of at least 16 small calls, and (not kept) C2 stopped after the warm-up | 1,399 ms | 749 ms | 298 ms | 0 |
+
+None of the kept changes was measured by itself, so their gain in failover latency is not established.
+
+- **Detection** of the kill took 147 ms with huge pages, in one run, against 190-250 before.
+- **The client's congestion control mistook a busy node for a lossy network.** After an answer that was 1 s late, a window of one call drained the
+  backlog one round trip at a time, and shed what waited too long. `LossDetector` now reads the socket's retransmission count. It sees no loss behind a
+  TCP proxy, the simulator does not exercise it, and the runs of `scale.md` were not repeated with it.
+- **Batching only after retransmissions may go too far:** `rebalance` then failed 223,808 operations instead of 122. Answers that are
+  700 ms late now cause batches in any case, but the next run was no better (`scenarios.md`). A run without `LossDetector` on the same VM would decide.
+- **Compilation is the largest part that remains.** In the second after a kill, the generators' C2 threads took 5 cores; in a split, those of the nodes took 3.5-8.
+  On separate machines the same failover took 217 ms (`scale.md`).
+
+**Not tried:** connections to the next primary in advance, which would double their number; method profiles from a training run.

@@ -123,3 +123,14 @@ or a violation. The host delayed the first run's cores by 84 s. The difference i
 | Read p99 (ms) | 877, 425, 411 | 32, 33, 34 |
 | Write p99 (ms) | 899, 448, 433 | 42, 43, 45 |
 | Node cores | 19.8, 20.3, 20.2 | 17.5, 18.0, 18.3 |
+
+Against the tag `baseline`, with `--warm-up 60s`. Each commit has its own test set-up. The host delayed the first pair's cores by 1,105 and 141 s,
+so that pair is no fair comparison.
+
+| | 42d2e6b | e492bc6 |
+|---|---|---|
+| ops/s | 82,165, full, full | Full in all |
+| Read p50 (ms) | 10,093, 55, 27 | 16, 11, 9 |
+| Read p99 (ms) | Infinite, 456, 201 | 84, 31, 23 |
+| Write p99 (ms) | Infinite, 465, 208 | 94, 42, 33 |
+| Node cores | 17.6, 20.2, 20.4 | 15.9, 17.7, 17.8 |

@@ -47,6 +47,15 @@ The three seeds per scenario at full size are still to be run.
 | 6dd82c5 | `catalog-down`, 305 | Passed. 29 namespaces were repaired in 23 s. |
 | 6dd82c5 | `split-heal`, 304 | **Failed**: agreement after 9.1 s, all nodes alive after 85 s, and half the load not served. |
 | 09df24e | `split-heal`, 304 | **Failed**: all nodes were alive after 3,063 ms. Agreement and the end of stale replicas took 2,683 ms; 189 groups reconfigured. |
+| ee3fc9d and the next two | `split-heal`, 304 | **Failed**: 4,384 ms, of which gossip took about 3,100. The rest was the polling: a local status explained the outage of every group, and the observer formatted every difference. |
+| 00f2047, nodes at a third of the CPU weight (not kept) | `split-heal`, 304 | **Failed**: 3,732 ms. With the nodes on C1 as well, it passed in 2,298 ms. |
+| fb430b7, with C2 stopped (not kept) | `split-heal`, 304 | Passed in 2,820 ms. After this run, a ping began to carry its target's suspicion. |
+| 34318a1, with C2 stopped and a build beside it | `rebalance`, 303 | **Failed**: 223,808 of 116 million operations, and 52,300 watches. See `failover.md`. |
+| 531f346 | `split-heal`, 602 and 612 | Both passed: agreement after 2,785 and 2,797 ms. 8,988 and 15,447 operations failed in the whole run, which the scenario permits. |
+| 531f346, e492bc6 | `mass-view-change`, 603, 613 and 623 | All passed. |
+| 701ceff, e492bc6 | `recovery-under-load`, 601 and 611 | One passed, and one **failed** with 5,738 ms after the wipe. |
+| e492bc6 | `overload`, 631 | Passed: 96% of the peak goodput at 3.45 times the load. |
+| e492bc6 | `rebalance`, 633 | **Failed**: 242,335 of 87 million operations, 388 shards lost by live workers and 9,759 watches. It ended balanced, and no session expired. The first watches failed during the growth. This is far worse than at 6dd82c5, which ran on another VM; the suspects are `LossDetector` and deferred loading. |
 
 `node-faults` has not run at full size.
 

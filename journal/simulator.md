@@ -149,7 +149,8 @@ changes no check. Seed 127533255 and the seeds 1,000 to 4,999 pass with it. One 
 At 531f346, 99,999 of the 100,000 seeds from 300,000,000 passed. In **300030789** the check was wrong, as in 12001546: a primary started view 1 in
 memory only, and later again through a group recovery, with every committed entry but a shorter uncommitted suffix. A recovering replica reports its new
 view only once that is durable, and this one's storage failed in between, so the check still demanded the first start's log. It now compares last normal
-views across a node's processes. The other seeds were not repeated.
+views across a node's processes. A second reader agreed, but found that any second start could then lower the bound; now none can once the view has served or
+a backup has entered it. With that check, the 10,000 seeds from 300,025,000 pass.
 
 ## The cost of a seed
 
