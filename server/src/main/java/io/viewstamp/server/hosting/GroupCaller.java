@@ -16,6 +16,9 @@ final class GroupCaller implements Caller {
 
     private static final int NOT_OPEN = -1;
 
+    /** Marks a request within the allowance of its connection. */
+    private static final int WITHIN_ALLOWANCE = -2;
+
     private final RequestSource source;
     private final GroupRequests requests;
     private final AdmissionControl admission;
@@ -23,6 +26,7 @@ final class GroupCaller implements Caller {
     private final Long2IntOpenHashMap weightsById = createWeightTable();
     private final WriteGate writeGate = new WriteGate();
     private int streamCount;
+    private long lastActiveIteration = -1;
 
     GroupCaller(
             RequestSource source,
@@ -49,6 +53,13 @@ final class GroupCaller implements Caller {
         return requests;
     }
 
+    /** Returns true at the first call in an iteration. */
+    boolean markActive(long iterationNumber) {
+        boolean first = lastActiveIteration != iterationNumber;
+        lastActiveIteration = iterationNumber;
+        return first;
+    }
+
     boolean isOpen(long requestId) {
         return weightsById.containsKey(requestId);
     }
@@ -58,6 +69,10 @@ final class GroupCaller implements Caller {
     }
 
     boolean tryOpenRequest(long requestId, int weight, boolean renewal) {
+        if (admission.tryAcquireAllowance(source.getAccount(), weight)) {
+            weightsById.put(requestId, WITHIN_ALLOWANCE);
+            return true;
+        }
         if (!admission.hasCapacity(account, renewal) && !source.isNode()) {
             return false;
         }
@@ -76,7 +91,7 @@ final class GroupCaller implements Caller {
     }
 
     boolean tryOpenStream(long requestId) {
-        if (streamCount >= MAX_STREAM_COUNT || !admission.hasCapacity(account, false)) {
+        if (streamCount >= MAX_STREAM_COUNT || !(admission.hasAllowance(source.getAccount()) || admission.hasCapacity(account, false))) {
             return false;
         }
         weightsById.put(requestId, STREAM_WEIGHT);
@@ -88,6 +103,8 @@ final class GroupCaller implements Caller {
         int weight = weightsById.remove(requestId);
         if (weight == STREAM_WEIGHT) {
             streamCount--;
+        } else if (weight == WITHIN_ALLOWANCE) {
+            admission.releaseAllowance(source.getAccount());
         } else if (weight != NOT_OPEN) {
             admission.addWeight(account, -weight);
         }

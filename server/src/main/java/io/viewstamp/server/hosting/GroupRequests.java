@@ -16,28 +16,36 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Each queue dispatches at most a quantum per loop iteration, and parks the rest. Every request on the loop takes
  * several iterations, so their length must not depend on the backlog of the busiest group. Renewals are exempt.
+ * The quantum grows with the connections that were read in the iteration: a read costs about as much as a request, so
+ * with a fixed quantum the loop would spend most of its time on requests that it only parks.
  */
 final class GroupRequests {
     /** A smaller quantum costs a busy group much of its throughput; see journal/overload.md. */
     private static final int QUANTA_PER_ADMISSION_LIMIT = 16;
 
+    private static final int QUANTUM_WEIGHT_PER_ACTIVE_CALLER = 3;
+
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
     private final long maxParkNanos;
-    private final int quantumWeight;
+    private final int minQuantumWeight;
     private final HeldProbes heldProbes;
     private final AdmissionControl.GroupAccount account = new AdmissionControl.GroupAccount();
     private final Set<GroupCaller> callers = new LinkedHashSet<>();
     private final RequestQueue writes = new RequestQueue();
     private final RequestQueue reads = new RequestQueue();
     private final RequestQueue renewals = new RequestQueue();
+    private long iterationNumber;
+
+    /** The callers that have sent a request in this iteration. */
+    private int activeCallerCount;
+
     private boolean resumeScheduled;
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
 
     private final class RequestQueue {
         private final ArrayDeque<ParkedRequest> parkedRequests = new ArrayDeque<>(0);
-        private long iterationNumber;
         private int dispatchedWeight;
 
         void add(Request request, int weight, GroupCaller caller) {
@@ -68,11 +76,8 @@ final class GroupRequests {
 
         /** Returns false if this iteration's quantum is used up, and then schedules the next one. */
         private boolean checkQuantum() {
-            long currentIteration = replicaLoop.getLoop().getIterationNumber();
-            if (iterationNumber != currentIteration) {
-                iterationNumber = currentIteration;
-                dispatchedWeight = 0;
-            }
+            updateIteration();
+            int quantumWeight = Math.max(minQuantumWeight, activeCallerCount * QUANTUM_WEIGHT_PER_ACTIVE_CALLER);
             if (dispatchedWeight < quantumWeight || this == renewals) {
                 return true;
             }
@@ -87,7 +92,7 @@ final class GroupRequests {
         this.replicaLoop = replicaLoop;
         this.maxParkNanos =
                 TimeUnit.MILLISECONDS.toNanos(replicaLoop.getContext().options().maxParkMillis());
-        this.quantumWeight =
+        this.minQuantumWeight =
                 Math.ceilDiv(replicaLoop.getContext().options().maxOpenRequests(), QUANTA_PER_ADMISSION_LIMIT);
     }
 
@@ -113,6 +118,8 @@ final class GroupRequests {
             caller.getSource().abort("request id=" + requestId + " is already open");
             return;
         }
+        updateIteration();
+        activeCallerCount += caller.markActive(iterationNumber) ? 1 : 0;
         boolean admitted = switch (request.getBodyCase()) {
             case WATCH, OBSERVE_LEADER, WATCH_GRANTS -> caller.tryOpenStream(requestId);
             case WRITE -> caller.tryOpenWrite(requestId, weight, request.getWrite());
@@ -131,6 +138,15 @@ final class GroupRequests {
         }
         RequestQueue queue = request.hasWrite() ? writes : AdmissionControl.isRenewal(request) ? renewals : reads;
         queue.add(request, weight, caller);
+    }
+
+    private void updateIteration() {
+        if (iterationNumber != replicaLoop.getLoop().getIterationNumber()) {
+            iterationNumber = replicaLoop.getLoop().getIterationNumber();
+            activeCallerCount = 0;
+            reads.dispatchedWeight = 0;
+            writes.dispatchedWeight = 0;
+        }
     }
 
     private void onStreamControl(Request request, GroupCaller caller) {

@@ -8,6 +8,7 @@ import java.util.List;
 /** A client connection or the control plane, as one replica loop sees it. Used on that loop only. */
 abstract class RequestSource {
     private final Long2ObjectMap<GroupCaller> callers = new Long2ObjectOpenHashMap<>(2);
+    private final AdmissionControl.ConnectionAccount account = new AdmissionControl.ConnectionAccount();
 
     /** Never calls back into a service. */
     abstract void send(Response response);
@@ -22,6 +23,10 @@ abstract class RequestSource {
     /** Returns the callers by group id. */
     final Long2ObjectMap<GroupCaller> getCallers() {
         return callers;
+    }
+
+    final AdmissionControl.ConnectionAccount getAccount() {
+        return account;
     }
 
     final void notifyWritable() {

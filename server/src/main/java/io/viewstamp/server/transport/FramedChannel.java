@@ -58,7 +58,7 @@ public final class FramedChannel implements ConnectionHandler {
         getConnection().send(buffer, offset, length);
         if (!flushRequested) {
             flushRequested = true;
-            loop.requestFlush(this);
+            loop.requestFlush(this, listener instanceof PeerLink);
         }
     }
 

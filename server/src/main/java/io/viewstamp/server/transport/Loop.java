@@ -170,8 +170,13 @@ public final class Loop implements Executor {
         return channels;
     }
 
-    void requestFlush(FramedChannel channel) {
-        unflushedChannels.add(channel);
+    /** Peers are flushed first, so that they answer while this loop writes to its clients. */
+    void requestFlush(FramedChannel channel, boolean toPeer) {
+        if (toPeer) {
+            unflushedChannels.addFirst(channel);
+        } else {
+            unflushedChannels.addLast(channel);
+        }
         requestIterationEnd();
     }
 

@@ -1,4 +1,5 @@
 package io.viewstamp.server.hosting;
+import io.viewstamp.server.hosting.AdmissionControl.ConnectionAccount;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +49,36 @@ class AdmissionControlTest {
             admission.addWeight(new CallerAccount(quiet), 1);
         }
         assertThat(admitUntilRejected(new CallerAccount(quiet), false)).isGreaterThanOrEqualTo(MAX_WEIGHT / 4 - 100);
+    }
+
+    private int exhaustAllowance(ConnectionAccount connection) {
+        int admittedCount = 0;
+        while (admission.tryAcquireAllowance(connection, 1)) {
+            admittedCount++;
+        }
+        return admittedCount;
+    }
+
+    @Test
+    void connectionMayOpenAFewSmallRequestsOnAFullLoop() {
+        CallerAccount busy = new CallerAccount(new GroupAccount());
+        admitUntilRejected(busy, true);
+        ConnectionAccount connection = new ConnectionAccount();
+
+        assertThat(admission.tryAcquireAllowance(connection, 2)).isFalse();
+        assertThat(exhaustAllowance(connection)).isEqualTo(2);
+        admission.releaseAllowance(connection);
+        assertThat(exhaustAllowance(connection)).isOne();
+    }
+
+    @Test
+    void allowancesOfAllConnectionsAreBounded() {
+        int admittedCount = 0;
+        for (int index = 0; index < 10 * MAX_WEIGHT; index++) {
+            admittedCount += exhaustAllowance(new ConnectionAccount());
+        }
+
+        assertThat(admittedCount).isEqualTo(4 * MAX_WEIGHT);
     }
 
     @Test
