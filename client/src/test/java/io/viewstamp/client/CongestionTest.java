@@ -236,6 +236,22 @@ class CongestionTest extends ScriptedTest {
     }
 
     @Test
+    void unansweredRenewalKeepsItsConnectionUntilPacketsAreLost() {
+        cluster.renewsSessions = false;
+        a.losesPackets = false;
+        cluster.openSession(namespace, 12_000);
+        loop.advanceMillis(4000);
+        Exchange stalled = a.take(RENEW_SESSIONS);
+
+        loop.advanceMillis(3000);
+        assertThat(a.takeAll(RENEW_SESSIONS)).isEmpty();
+
+        a.losesPackets = true;
+        loop.advanceMillis(200);
+        assertThat(a.take(RENEW_SESSIONS).link()).isNotSameAs(stalled.link());
+    }
+
+    @Test
     void unansweredRenewalMovesToANewConnectionButASlowNodeKeepsItsConnection() {
         cluster.renewsSessions = false;
         cluster.openSession(namespace, 12_000);

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  */
 final class LossDetector {
     /** A poll is a system call. */
-    private static final long POLL_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
+    static final long POLL_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
 
     private static final long LOSS_PERIOD_NANOS = SECOND_NANOS;
 

@@ -436,11 +436,14 @@ public final class NamespaceChannel {
             return;
         }
         long deadlineNanos = renewalTimeout.getDeadlineNanos(renewal);
+        NodeConnection primary = Objects.requireNonNull(locator.getPrimary());
         if (nowNanos < deadlineNanos) {
             core.wakeAt(deadlineNanos);
-        } else {
+        } else if (primary.getLossDetector().hasRecentLoss(nowNanos)) {
             renewalTimeout.recordTimeout();
-            Objects.requireNonNull(locator.getPrimary()).failAfterTimeout("no response to a session renewal");
+            primary.failAfterTimeout("no response to a session renewal");
+        } else {
+            core.wakeAt(nowNanos + LossDetector.POLL_INTERVAL_NANOS);
         }
     }
 

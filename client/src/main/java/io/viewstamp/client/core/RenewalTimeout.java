@@ -5,7 +5,8 @@ import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 /**
  * Decides when an unanswered renewal makes the client replace its connection. After several lost packets, TCP waits
  * longer for the next retransmission than a session lasts, while a new connection works at once. No ping detects this
- * if watch events still arrive in the other direction.
+ * if watch events still arrive in the other direction. Without packet loss the connection stays, because reconnecting
+ * clients would only add to the work of a busy node.
  */
 final class RenewalTimeout {
     private static final long MIN_TIMEOUT_NANOS = SECOND_NANOS;

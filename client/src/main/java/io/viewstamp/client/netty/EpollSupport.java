@@ -1,4 +1,5 @@
 package io.viewstamp.client.netty;
+import io.netty.channel.epoll.EpollTcpInfo;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -10,6 +11,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 
 /** The only class that refers to the optional epoll dependency. */
 final class EpollSupport {
+    /** @param timedOut the oldest unacknowledged segment has had a retransmission timeout */
+    record Retransmissions(long totalCount, boolean timedOut) {}
+
     private EpollSupport() {}
 
     static boolean isAvailable() {
@@ -29,7 +33,8 @@ final class EpollSupport {
     }
 
     /** {@code channel} is open, and comes from {@link #createChannel}. */
-    static long countRetransmissions(Channel channel) {
-        return ((EpollSocketChannel) channel).tcpInfo().totalRetrans();
+    static Retransmissions readRetransmissions(Channel channel) {
+        EpollTcpInfo info = ((EpollSocketChannel) channel).tcpInfo();
+        return new Retransmissions(info.totalRetrans(), info.retransmits() > 0);
     }
 }

@@ -42,6 +42,9 @@ final class NettyConnection implements Transport.Connection {
     private static final int MAX_FRAME_BYTES = 512 * 1024 * 1024;
 
     private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
+
+    /** Without any loss, TCP's tail loss probes repeat up to 1% of the writes to a node that delays its ACKs. */
+    private static final int MAX_WRITES_PER_LOSS = 20;
     private static final Executor RESOLVER_EXECUTOR =
             Executors.newCachedThreadPool(new DefaultThreadFactory("viewstamp-client-dns", true));
 
@@ -56,6 +59,7 @@ final class NettyConnection implements Transport.Connection {
     private @Nullable ByteBuf outputBuffer;
 
     private long retransmissionCount;
+    private long writeCountSincePoll;
     private boolean connected;
     private boolean flushScheduled;
     private boolean closed;
@@ -120,9 +124,11 @@ final class NettyConnection implements Transport.Connection {
         if (channel == null || channel instanceof NioSocketChannel || !channel.isActive()) {
             return true;
         }
-        long previousCount = retransmissionCount;
-        retransmissionCount = EpollSupport.countRetransmissions(channel);
-        return retransmissionCount != previousCount;
+        EpollSupport.Retransmissions retransmissions = EpollSupport.readRetransmissions(channel);
+        boolean frequent = (retransmissions.totalCount() - retransmissionCount) * MAX_WRITES_PER_LOSS > writeCountSincePoll;
+        retransmissionCount = retransmissions.totalCount();
+        writeCountSincePoll = 0;
+        return frequent || retransmissions.timedOut();
     }
 
     @Override
@@ -183,6 +189,7 @@ final class NettyConnection implements Transport.Connection {
                 channel.write(buffer);
             }
             channel.flush();
+            writeCountSincePoll++;
         }
     }
 
