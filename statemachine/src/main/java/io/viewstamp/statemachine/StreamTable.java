@@ -131,7 +131,7 @@ final class StreamTable {
     }
 
     private void runCatchUpStep(ResponseStream stream) {
-        if (stream.caller.isWritable()) {
+        if (stream.isBehind && stream.caller.isWritable()) {
             try {
                 stream.catchUp();
                 scheduleCatchUp(stream);

@@ -2,31 +2,31 @@ package io.viewstamp.statemachine;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The watches of keys. Watches with equal parameters form a group that shares each response. Groups are indexed by
- * the common prefix of their range, so a change costs one lookup per distinct prefix length.
+ * The watches of keys. Watches with equal parameters form a group that shares each response.
  *
  * <p>A group collects the events of one iteration of the event loop in one response. Under load the iterations grow,
  * so the number of responses follows the iterations and not the writes.
+ *
+ * <p>Watches that are behind share their scans of the history. After a failover all of them are, and one scan each would
+ * take longer than the history is kept.
  */
 final class Watches {
     private static final int MAX_CHANGES_PER_STEP = 4096;
+    private static final int MAX_WATCHES_PER_STEP = 256;
     /** A response that has reached this size gets no further revision. */
     private static final int MAX_BATCH_BYTES = 64 * 1024;
 
@@ -49,10 +49,8 @@ final class Watches {
             this.range = KeyRange.of(parameters.getKey(), parameters.getRangeEnd());
         }
 
-        boolean matches(History.Change change) {
-            boolean isExcluded =
-                    Records.isTombstone(change.record) ? parameters.getExcludeDeletes() : parameters.getExcludePuts();
-            return !isExcluded && range.containsRecord(change.record);
+        boolean includesType(History.Change change) {
+            return !(Records.isTombstone(change.record) ? parameters.getExcludeDeletes() : parameters.getExcludePuts());
         }
 
         void flushResponse() {
@@ -81,9 +79,11 @@ final class Watches {
     private final NamespaceState state;
     private final KeyStore keys;
     private final Map<WatchRequest, Group> groups = new LinkedHashMap<>();
-    private final Map<ByteString, Set<Group>> groupsByPrefix = new HashMap<>();
-    private final TreeMap<Integer, Integer> groupCountByPrefixLength = new TreeMap<>();
+    private final RangeIndex<Group> groupIndex = new RangeIndex<>();
     private final List<Group> unflushedGroups = new ArrayList<>();
+
+    /** The watches that are behind, and may join the catch-up step of another one. */
+    private final Set<Watch> laggingWatches = new LinkedHashSet<>();
 
     Watches(ServiceContext context, NamespaceState state) {
         this.context = context;
@@ -97,18 +97,13 @@ final class Watches {
 
     private Group createGroup(WatchRequest parameters) {
         Group group = new Group(parameters);
-        ByteString prefix = group.range.getCommonPrefix();
-        groupsByPrefix.computeIfAbsent(prefix, _ -> new LinkedHashSet<>()).add(group);
-        groupCountByPrefixLength.merge(prefix.size(), 1, Integer::sum);
+        groupIndex.add(group.range, group);
         return group;
     }
 
     private void removeGroup(Group group) {
         groups.remove(group.parameters);
-        ByteString prefix = group.range.getCommonPrefix();
-        groupsByPrefix.computeIfPresent(
-                prefix, (_, siblings) -> siblings.remove(group) && siblings.isEmpty() ? null : siblings);
-        groupCountByPrefixLength.computeIfPresent(prefix.size(), (_, count) -> count == 1 ? null : count - 1);
+        groupIndex.remove(group.range, group);
     }
 
     /** Adds the last {@code changeCount} changes, which form the current revision, to the responses of their groups. */
@@ -117,7 +112,8 @@ final class Watches {
             return;
         }
         for (int index = keys.history.getChangeCount() - changeCount; index < keys.history.getChangeCount(); index++) {
-            addToGroups(keys.history.getChange(index));
+            History.Change change = keys.history.getChange(index);
+            groupIndex.forEachMatch(change.record, group -> addEvent(group, change));
         }
     }
 
@@ -126,19 +122,10 @@ final class Watches {
         unflushedGroups.clear();
     }
 
-    private void addToGroups(History.Change change) {
-        ByteString key = Records.getKey(change.record);
-        for (int prefixLength :
-                groupCountByPrefixLength.headMap(key.size(), true).keySet()) {
-            for (Group group : groupsByPrefix.getOrDefault(key.substring(0, prefixLength), Set.of())) {
-                if (group.matches(change)) {
-                    addEvent(group, change);
-                }
-            }
-        }
-    }
-
     private void addEvent(Group group, History.Change change) {
+        if (!group.includesType(change)) {
+            return;
+        }
         if (group.response != null
                 && group.responseBytes >= MAX_BATCH_BYTES
                 && group.response.getCompleteRevision() < change.revision) {
@@ -170,6 +157,75 @@ final class Watches {
         }
     }
 
+    /** One bounded scan of the history, for a watch and for lagging ones that are at most as far behind. */
+    private final class CatchUpStep {
+        private record Recipients(Group group, List<Watch> watches, List<Event> events) {}
+
+        private final Map<Group, Recipients> recipientsByGroup = new LinkedHashMap<>();
+        private final RangeIndex<Recipients> recipientIndex = new RangeIndex<>();
+        private final long firstRevision;
+
+        /** The size of the responses to all watches. */
+        private long responseBytes;
+
+        CatchUpStep(Watch first) {
+            firstRevision = first.nextRevision;
+            addWatch(first);
+            for (Watch watch :
+                    laggingWatches.stream().limit(MAX_WATCHES_PER_STEP).toList()) {
+                if (!watch.caller.isWritable()) {
+                    laggingWatches.remove(watch);
+                } else if (watch.nextRevision >= firstRevision) {
+                    addWatch(watch);
+                }
+            }
+        }
+
+        private void addWatch(Watch watch) {
+            laggingWatches.remove(watch);
+            recipientsByGroup
+                    .computeIfAbsent(requireNonNull(watch.group), this::createRecipients)
+                    .watches
+                    .add(watch);
+        }
+
+        private Recipients createRecipients(Group group) {
+            Recipients recipients = new Recipients(group, new ArrayList<>(), new ArrayList<>());
+            recipientIndex.add(group.range, recipients);
+            return recipients;
+        }
+
+        void run() {
+            History history = keys.history;
+            int firstIndex = history.findRevision(firstRevision);
+            int index = firstIndex;
+            for (; index < history.getChangeCount(); index++) {
+                boolean isFull = index - firstIndex >= MAX_CHANGES_PER_STEP
+                        || responseBytes >= state.settings.getMaxResponseBytes();
+                if (isFull && history.getRevision(index) != history.getRevision(index - 1)) {
+                    break;
+                }
+                collectEvents(index);
+            }
+            long completeRevision =
+                    index < history.getChangeCount() ? history.getRevision(index) - 1 : keys.getRevision();
+            for (Recipients recipients : recipientsByGroup.values()) {
+                recipients.watches.forEach(watch -> watch.finishStep(recipients.events, completeRevision));
+            }
+        }
+
+        private void collectEvents(int index) {
+            recipientIndex.forEachMatch(keys.history.getKeyRecord(index), recipients -> {
+                History.Change change = keys.history.getChange(index);
+                if (recipients.group.includesType(change)) {
+                    Event event = recipients.group.toEvent(change);
+                    responseBytes += (long) event.getSerializedSize() * recipients.watches.size();
+                    recipients.events.add(event);
+                }
+            });
+        }
+    }
+
     final class Watch extends ResponseStream {
         private final WatchRequest request;
         private @Nullable Group group;
@@ -192,14 +248,22 @@ final class Watches {
             group = groups.computeIfAbsent(
                     request.toBuilder().clearStartRevision().build(), Watches.this::createGroup);
             group.watches.add(this);
-            isBehind = nextRevision <= keys.getRevision();
+            updateLag();
             sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
         }
 
         @Override
         void stop() {
+            laggingWatches.remove(this);
             if (group != null && group.watches.remove(this) && group.watches.isEmpty()) {
                 removeGroup(group);
+            }
+        }
+
+        private void updateLag() {
+            isBehind = nextRevision <= keys.getRevision();
+            if (isBehind) {
+                laggingWatches.add(this);
             }
         }
 
@@ -222,11 +286,15 @@ final class Watches {
                 // This watch started, or finished its catch-up, after the first of these events.
                 sendResponse(response.toBuilder()
                         .clearEvents()
-                        .addAllEvents(response.getEventsList().stream()
-                                .filter(event -> getRevision(event) >= nextRevision)
-                                .toList())
+                        .addAllEvents(selectUnsentEvents(response.getEventsList()))
                         .build());
             }
+        }
+
+        private List<Event> selectUnsentEvents(List<Event> events) {
+            return events.stream()
+                    .filter(event -> getRevision(event) >= nextRevision)
+                    .toList();
         }
 
         private static long getRevision(Event event) {
@@ -255,35 +323,21 @@ final class Watches {
         @Override
         void catchUp() {
             checkNotCompacted();
-            Group filter = requireNonNull(group);
-            History history = keys.history;
-            WatchResponse.Builder response = WatchResponse.newBuilder();
-            int firstIndex = history.findRevision(nextRevision);
-            int index = firstIndex;
-            long responseBytes = 0;
-            for (; index < history.getChangeCount(); index++) {
-                boolean isFull = index - firstIndex >= MAX_CHANGES_PER_STEP
-                        || responseBytes >= state.settings.getMaxResponseBytes();
-                if (isFull && history.getRevision(index) != history.getRevision(index - 1)) {
-                    break;
-                }
-                if (!filter.range.containsRecord(history.getKeyRecord(index))) {
-                    continue;
-                }
-                History.Change change = history.getChange(index);
-                if (filter.matches(change)) {
-                    Event event = filter.toEvent(change);
-                    responseBytes += event.getSerializedSize();
-                    response.addEvents(event);
-                }
+            new CatchUpStep(this).run();
+        }
+
+        /** {@code events} are all that match from {@link #nextRevision} or earlier through {@code completeRevision}. */
+        private void finishStep(List<Event> events, long completeRevision) {
+            List<Event> unsentEvents = selectUnsentEvents(events);
+            if (completeRevision >= nextRevision || completeRevision == keys.getRevision()) {
+                sendResponse(
+                        WatchResponse.newBuilder().addAllEvents(unsentEvents),
+                        Math.max(nextRevision - 1, completeRevision));
             }
-            isBehind = index < history.getChangeCount();
-            sendResponse(
-                    response,
-                    isBehind ? history.getRevision(index) - 1 : Math.max(nextRevision - 1, keys.getRevision()));
+            updateLag();
             if (isProgressRequested && !isBehind) {
                 isProgressRequested = false;
-                if (response.getEventsCount() > 0) {
+                if (!unsentEvents.isEmpty()) {
                     sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
                 }
             }

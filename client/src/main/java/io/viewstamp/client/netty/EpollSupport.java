@@ -1,5 +1,4 @@
 package io.viewstamp.client.netty;
-import io.netty.channel.epoll.EpollTcpInfo;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -8,6 +7,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 
 /** The only class that refers to the optional epoll dependency. */
 final class EpollSupport {

@@ -45,6 +45,7 @@ final class NettyConnection implements Transport.Connection {
 
     /** Without any loss, TCP's tail loss probes repeat up to 1% of the writes to a node that delays its ACKs. */
     private static final int MAX_WRITES_PER_LOSS = 20;
+
     private static final Executor RESOLVER_EXECUTOR =
             Executors.newCachedThreadPool(new DefaultThreadFactory("viewstamp-client-dns", true));
 
@@ -125,7 +126,8 @@ final class NettyConnection implements Transport.Connection {
             return true;
         }
         EpollSupport.Retransmissions retransmissions = EpollSupport.readRetransmissions(channel);
-        boolean frequent = (retransmissions.totalCount() - retransmissionCount) * MAX_WRITES_PER_LOSS > writeCountSincePoll;
+        boolean frequent =
+                (retransmissions.totalCount() - retransmissionCount) * MAX_WRITES_PER_LOSS > writeCountSincePoll;
         retransmissionCount = retransmissions.totalCount();
         writeCountSincePoll = 0;
         return frequent || retransmissions.timedOut();

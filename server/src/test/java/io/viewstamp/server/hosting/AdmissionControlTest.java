@@ -1,9 +1,9 @@
 package io.viewstamp.server.hosting;
-import io.viewstamp.server.hosting.AdmissionControl.ConnectionAccount;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.server.hosting.AdmissionControl.CallerAccount;
+import io.viewstamp.server.hosting.AdmissionControl.ConnectionAccount;
 import io.viewstamp.server.hosting.AdmissionControl.GroupAccount;
 import org.junit.jupiter.api.Test;
 
