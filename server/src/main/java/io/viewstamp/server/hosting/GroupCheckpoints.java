@@ -85,7 +85,7 @@ final class GroupCheckpoints implements Checkpoints {
                 releaseSlot();
                 snapshot.release();
                 // A state transfer or a reset may have replaced the state in the meantime.
-                if (group.hasService(service)) {
+                if (group.getState().hasService(service)) {
                     group.callReplica(replica -> replica.onCheckpointWritten(opNumber));
                 }
             });
@@ -107,7 +107,7 @@ final class GroupCheckpoints implements Checkpoints {
 
     @Override
     public void resetState() {
-        group.resetService();
+        group.getState().resetService();
     }
 
     @Override
@@ -143,10 +143,10 @@ final class GroupCheckpoints implements Checkpoints {
         boolean deferred = group.hasLostState() && !immediateLoadingRequired;
         CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
             if (deferred) {
-                return () -> group.deferLoading(opNumber);
+                return () -> group.getState().deferLoading(opNumber);
             }
-            GroupService service = group.loadService(content);
-            return () -> group.setService(service);
+            GroupService service = group.getState().loadService(content);
+            return () -> group.getState().setService(service);
         });
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
         return new Receiver() {

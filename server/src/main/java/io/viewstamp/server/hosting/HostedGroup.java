@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Connects one replica to its service, storage and peers. Every call into the replica or the service passes through
  * this class, so an exception from either discards both, and they are rebuilt from the durable state.
  */
-final class HostedGroup implements ReplicaHost, ServiceContext {
+final class HostedGroup implements ReplicaHost {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
 
     private final long groupId;
@@ -49,6 +49,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     private final GroupStorage storage;
     private final GroupLog log;
     private final GroupCheckpoints checkpoints;
+    private final HostedState state;
     private final GroupRequests requests;
     private final StatusLog statusLog;
     private final Backoff rebuildBackoff = new Backoff(TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.MINUTES.toNanos(1));
@@ -57,16 +58,11 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     /** The nodes that this replica has exchanged messages with; a learner is in no configuration. */
     private final Set<String> contacts = new HashSet<>();
 
-    // Both are null before the start, after a failure and after the deletion.
+    /** Null before the start, after a failure and after the deletion. */
     private @Nullable Replica replica;
-    private @Nullable GroupService service;
-
-    /** Replaces {@link #service} until the state is in memory. */
-    private @Nullable StateLoader loader;
 
     private @Nullable ReplicaReport report;
     private long notifiedSequence;
-    private boolean replicaServing;
     private boolean statusChanged;
     private boolean flushDeferred;
     private boolean deleted;
@@ -79,6 +75,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         this.storage = context.storage().openGroup(groupId, loop);
         this.log = new GroupLog(storage, replicaLoop.getDurability(), this::onDurable);
         this.checkpoints = new GroupCheckpoints(this, replicaLoop, storage, log);
+        this.state = new HostedState(this, replicaLoop, storage);
         this.requests = new GroupRequests(this, replicaLoop);
         this.statusLog = new StatusLog(context.nodeName(), groupId);
     }
@@ -95,6 +92,15 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         return requests;
     }
 
+    HostedState getState() {
+        return state;
+    }
+
+    /** For the service, whose calls are already guarded. */
+    Replica getReplica() {
+        return Objects.requireNonNull(replica);
+    }
+
     GroupLog getLog() {
         return log;
     }
@@ -102,19 +108,19 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     /** Starts a replica with the initial state, in place of the current one if there is any. */
     void start(Function<ReplicaHost, Replica> factory) {
         closeReplica();
-        resetService();
+        state.resetService();
         launchReplica(factory);
     }
 
     /** Starts the first replica of this group on a node that has lost its state. */
     void startRecovering(Configuration configuration) {
-        deferLoading(0);
+        state.deferLoading(0);
         launchReplica(host -> ViewstampedReplica.startRecovering(host, configuration));
     }
 
     void restart(StoredReplica stored) {
         log.setStoredState(stored);
-        deferLoading(stored.checkpointOpNumber());
+        state.deferLoading(stored.checkpointOpNumber());
         launchReplica(host -> ViewstampedReplica.restart(host, stored));
     }
 
@@ -148,9 +154,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     private void closeReplica() {
         Replica closing = replica;
         replica = null;
-        service = null;
-        loader = null;
-        replicaServing = false;
+        state.clear();
         contacts.clear();
         if (closing != null) {
             try {
@@ -234,7 +238,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
 
     /** As {@link #callReplica}, for the service in any status. Requires a loaded state. */
     void callService(Consumer<GroupService> action) {
-        callReplica(_ -> action.accept(getService()));
+        callReplica(_ -> action.accept(state.getService()));
     }
 
     void callServingService(Consumer<GroupService> action) {
@@ -253,60 +257,6 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         };
     }
 
-    private GroupService getService() {
-        return Objects.requireNonNull(service);
-    }
-
-    boolean hasService(GroupService candidate) {
-        return candidate.equals(service);
-    }
-
-    void setService(GroupService loaded) {
-        replaceState(loaded, null);
-    }
-
-    /** Replaces the state with that of a stored checkpoint, or the initial one for 0, which is loaded later. */
-    void deferLoading(long checkpointOpNumber) {
-        replaceState(null, new StateLoader(this, checkpointOpNumber));
-    }
-
-    private void replaceState(@Nullable GroupService newService, @Nullable StateLoader newLoader) {
-        if (isServing()) {
-            throw new IllegalStateException("the state of group " + groupId + " is replaced while it is serving");
-        }
-        service = newService;
-        loader = newLoader;
-    }
-
-    void resetService() {
-        setService(createService());
-    }
-
-    @Nullable
-    StateLoader getLoader() {
-        return loader;
-    }
-
-    boolean hasLoader(StateLoader candidate) {
-        return candidate.equals(loader);
-    }
-
-    void startLoader() {
-        if (loader != null && !loader.isStarted()) {
-            loader.start(storage, context.blockingExecutor());
-        }
-    }
-
-    /** {@code loaded} has executed every committed command. */
-    void onStateLoaded(GroupService loaded) {
-        setService(loaded);
-        onStatusChanged();
-        if (replicaServing) {
-            loaded.startServing();
-        }
-        loop.runInNextIteration(replicaLoop::startNextLoader);
-    }
-
     /** The replica has lost its state, and recovers from other members. */
     void onCheckpointInvalid(long opNumber) {
         fail(new IOException("the checkpoint at opNumber=" + opNumber + " is invalid"));
@@ -314,18 +264,9 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         checkpoints.requireImmediateLoading();
     }
 
-    GroupService createService() {
-        return NamespaceService.create(this, context.options().namespace());
-    }
-
-    /** May run on any thread. */
-    GroupService loadService(InputStream content) throws IOException {
-        return NamespaceService.restore(this, content, context.options().namespace());
-    }
-
     void handleRequest(Request request, Caller caller) {
         try {
-            getService().handle(request, caller);
+            state.getService().handle(request, caller);
         } catch (RuntimeException | Error e) {
             fail(e);
         }
@@ -362,14 +303,14 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     void tick() {
         callReplica(running -> {
             running.tick();
-            if (loader != null) {
+            if (state.isLoading()) {
                 return;
             }
             if (isServing()) {
-                getService().tick();
+                state.getService().tick();
             }
-            checkpoints.maintain(running, getService());
-            replicaLoop.getHistoryBudget().addGroup(getService().getHistoryBytes());
+            checkpoints.maintain(running, state.getService());
+            replicaLoop.getHistoryBudget().addGroup(state.getService().getHistoryBytes());
         });
         resumeParkedRequests();
     }
@@ -396,7 +337,7 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
             statusChanged = false;
             publishStatus();
             if (report != null && !isRecovering() && report.primary().equals(context.nodeName())) {
-                startLoader();
+                state.startLoader();
             }
         }
         requests.resume();
@@ -422,17 +363,17 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         NamespaceInfo[] info = {NamespaceInfo.getDefaultInstance()};
         callReplica(running -> {
             report = running.getReport();
-            if (loader == null) {
-                info[0] = getService().getInfo();
+            if (!state.isLoading()) {
+                info[0] = state.getService().getInfo();
             } else {
                 report = copyWithoutServing(report, report.status());
             }
         });
-        return report == null ? null : new HostedReplica(groupId, report, loader != null, info[0]);
+        return report == null ? null : new HostedReplica(groupId, report, state.isLoading(), info[0]);
     }
 
     boolean isServing() {
-        return replicaServing && loader == null;
+        return state.isServing();
     }
 
     boolean isAcceptingWrites() {
@@ -451,43 +392,8 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
         };
     }
 
-    @Override
-    public Route getRoute() {
+    Route getRoute() {
         return context.routes().getRoute(groupId, report);
-    }
-
-    @Override
-    public long submit(byte[] command) {
-        return Objects.requireNonNull(replica).submit(command);
-    }
-
-    @Override
-    public void confirmPrimary(Runnable action) {
-        Objects.requireNonNull(replica).confirmPrimary(action);
-    }
-
-    @Override
-    public void runAtIterationEnd(Runnable action) {
-        loop.defer(createServingTask(action));
-    }
-
-    @Override
-    public void runInNextIteration(Runnable action) {
-        loop.runInNextIteration(createServingTask(action));
-    }
-
-    private Runnable createServingTask(Runnable action) {
-        GroupService owner = getService();
-        return () -> callServingService(current -> {
-            if (current.equals(owner)) {
-                action.run();
-            }
-        });
-    }
-
-    @Override
-    public long getHistoryLimitBytes() {
-        return replicaLoop.getHistoryBudget().getLimitBytes();
     }
 
     @Override
@@ -537,26 +443,14 @@ final class HostedGroup implements ReplicaHost, ServiceContext {
     @Override
     public void execute(long opNumber, byte[] command) {
         context.observer().onCommandExecuted(groupId, opNumber, command);
-        if (loader == null) {
-            getService().apply(opNumber, command);
-        } else {
-            loader.onCommitted(command);
-        }
+        state.executeCommand(opNumber, command);
     }
 
     @Override
     public void onServingChanged(boolean nowServing) {
-        replicaServing = nowServing;
         statusChanged = true;
         requestFlush();
-        if (loader != null) {
-            return;
-        }
-        if (nowServing) {
-            getService().startServing();
-        } else {
-            getService().stopServing();
-        }
+        state.setReplicaServing(nowServing);
     }
 
     @Override

@@ -21,7 +21,7 @@ final class LoadScheduler {
         long oldestAgeNanos = -1;
         int startedCount = 0;
         for (HostedGroup group : groups) {
-            StateLoader loader = group.getLoader();
+            StateLoader loader = group.getState().getLoader();
             if (loader != null && loader.isStarted()) {
                 startedCount++;
             } else if (loader != null && loader.getAgeNanos() > oldestAgeNanos) {
@@ -32,7 +32,7 @@ final class LoadScheduler {
         if (oldest != null
                 && startedCount < MAX_STARTED_COUNT
                 && (oldestAgeNanos >= MAX_DELAY_NANOS || groups.stream().noneMatch(HostedGroup::isRecovering))) {
-            oldest.startLoader();
+            oldest.getState().startLoader();
         }
     }
 }

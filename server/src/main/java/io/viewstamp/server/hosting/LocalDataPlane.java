@@ -246,7 +246,7 @@ final class LocalDataPlane implements DataPlane {
         Consumer<@Nullable GroupService> respond = copy -> controlLoop.execute(() -> callback.accept(copy));
         postToOwner(groupId, owner -> {
             HostedGroup group = owner.findGroup(groupId);
-            if (group == null || !group.isRunning() || group.getLoader() != null) {
+            if (group == null || !group.isRunning() || group.getState().isLoading()) {
                 respond.accept(null);
             } else {
                 StateCopy.start(group, owner.getContext().blockingExecutor(), respond);

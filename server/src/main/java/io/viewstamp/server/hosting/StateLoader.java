@@ -47,9 +47,9 @@ final class StateLoader {
     void start(GroupStorage storage, Executor executor) {
         started = true;
         if (executedOpNumber == 0) {
-            group.getLoop().defer(() -> onCheckpointLoaded(group.createService()));
+            group.getLoop().defer(() -> onCheckpointLoaded(group.getState().createService()));
         } else {
-            storage.loadCheckpoint(executedOpNumber, executor, group::loadService, this::onCheckpointLoaded);
+            storage.loadCheckpoint(executedOpNumber, executor, group.getState()::loadService, this::onCheckpointLoaded);
         }
     }
 
@@ -57,14 +57,18 @@ final class StateLoader {
         if (service != null) {
             committedBytes = 0;
             continueLoading(service);
-        } else if (group.hasLoader(this)) {
+        } else if (isCurrent()) {
             group.onCheckpointInvalid(executedOpNumber);
         }
     }
 
     /** A state transfer, a reset or a failure may have replaced this loader in the meantime. */
+    private boolean isCurrent() {
+        return equals(group.getState().getLoader());
+    }
+
     private void continueLoading(GroupService service) {
-        if (group.hasLoader(this)) {
+        if (isCurrent()) {
             group.callReplica(replica -> executeSlice(replica, service));
         }
     }
@@ -83,6 +87,6 @@ final class StateLoader {
                 remainingBytes -= command.length + COMMAND_OVERHEAD_BYTES;
             }
         }
-        group.onStateLoaded(service);
+        group.getState().onLoaded(service);
     }
 }

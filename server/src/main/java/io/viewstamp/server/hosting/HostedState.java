@@ -1,0 +1,163 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.Route;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.NamespaceService;
+import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.storage.GroupStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine of a {@link HostedGroup}, which is in memory, being loaded, or absent while the replica is stopped. */
+final class HostedState implements ServiceContext {
+    private final HostedGroup group;
+    private final ReplicaLoop replicaLoop;
+    private final GroupStorage storage;
+
+    // At most one of these two is set.
+    private @Nullable GroupService service;
+    private @Nullable StateLoader loader;
+
+    private boolean replicaServing;
+
+    HostedState(HostedGroup group, ReplicaLoop replicaLoop, GroupStorage storage) {
+        this.group = group;
+        this.replicaLoop = replicaLoop;
+        this.storage = storage;
+    }
+
+    GroupService createService() {
+        return NamespaceService.create(this, replicaLoop.getContext().options().namespace());
+    }
+
+    /** May run on any thread. */
+    GroupService loadService(InputStream content) throws IOException {
+        return NamespaceService.restore(this, content, replicaLoop.getContext().options().namespace());
+    }
+
+    GroupService getService() {
+        return Objects.requireNonNull(service);
+    }
+
+    boolean hasService(GroupService candidate) {
+        return candidate.equals(service);
+    }
+
+    void setService(GroupService loaded) {
+        replaceState(loaded, null);
+    }
+
+    void resetService() {
+        setService(createService());
+    }
+
+    /** Replaces the state with that of a stored checkpoint, or the initial one for 0, which is loaded later. */
+    void deferLoading(long checkpointOpNumber) {
+        replaceState(null, new StateLoader(group, checkpointOpNumber));
+    }
+
+    void clear() {
+        replicaServing = false;
+        replaceState(null, null);
+    }
+
+    private void replaceState(@Nullable GroupService newService, @Nullable StateLoader newLoader) {
+        if (isServing()) {
+            throw new IllegalStateException("the state of group " + group.getGroupId() + " is replaced while it is serving");
+        }
+        service = newService;
+        loader = newLoader;
+    }
+
+    boolean isLoading() {
+        return loader != null;
+    }
+
+    @Nullable
+    StateLoader getLoader() {
+        return loader;
+    }
+
+    void startLoader() {
+        if (loader != null && !loader.isStarted()) {
+            loader.start(storage, replicaLoop.getContext().blockingExecutor());
+        }
+    }
+
+    /** {@code loaded} has executed every committed command. */
+    void onLoaded(GroupService loaded) {
+        setService(loaded);
+        group.onStatusChanged();
+        if (replicaServing) {
+            loaded.startServing();
+        }
+        group.getLoop().runInNextIteration(replicaLoop::startNextLoader);
+    }
+
+    void executeCommand(long opNumber, byte[] command) {
+        if (loader == null) {
+            getService().apply(opNumber, command);
+        } else {
+            loader.onCommitted(command);
+        }
+    }
+
+    boolean isServing() {
+        return replicaServing && !isLoading();
+    }
+
+    void setReplicaServing(boolean serving) {
+        replicaServing = serving;
+        if (isServing()) {
+            getService().startServing();
+        } else if (!isLoading()) {
+            getService().stopServing();
+        }
+    }
+
+    @Override
+    public long getNanoTime() {
+        return group.getNanoTime();
+    }
+
+    @Override
+    public Route getRoute() {
+        return group.getRoute();
+    }
+
+    @Override
+    public long submit(byte[] command) {
+        return group.getReplica().submit(command);
+    }
+
+    @Override
+    public void confirmPrimary(Runnable action) {
+        group.getReplica().confirmPrimary(action);
+    }
+
+    @Override
+    public void runAtIterationEnd(Runnable action) {
+        group.getLoop().defer(createServingTask(action));
+    }
+
+    @Override
+    public void runInNextIteration(Runnable action) {
+        group.getLoop().runInNextIteration(createServingTask(action));
+    }
+
+    private Runnable createServingTask(Runnable action) {
+        GroupService owner = getService();
+        return () -> group.callServingService(current -> {
+            if (current.equals(owner)) {
+                action.run();
+            }
+        });
+    }
+
+    @Override
+    public long getHistoryLimitBytes() {
+        return replicaLoop.getHistoryBudget().getLimitBytes();
+    }
+}
