@@ -165,7 +165,8 @@ final class HostedGroup implements ReplicaHost {
         }
     }
 
-    private void fail(Throwable cause) {
+    /** Stops the replica, and later rebuilds it from its durable state. */
+    void fail(Throwable cause) {
         long delayNanos = rebuildBackoff.getNextDelayNanos(loop.getNanoTime());
         LOG.error(
                 "The replica of group {} on {} failed, and is rebuilt from its durable state in {} ms",

@@ -1,4 +1,7 @@
 package io.viewstamp.server.hosting;
+import io.viewstamp.statemachine.UnknownVersionException;
+import java.io.InputStream;
+import java.io.IOException;
 
 import io.viewstamp.replication.Replica;
 import io.viewstamp.statemachine.GroupService;
@@ -47,19 +50,37 @@ final class StateLoader {
     void start(GroupStorage storage, Executor executor) {
         started = true;
         if (executedOpNumber == 0) {
-            group.getLoop().defer(() -> onCheckpointLoaded(group.getState().createService()));
+            group.getLoop().defer(() -> startExecution(group.getState().createService()));
         } else {
-            storage.loadCheckpoint(executedOpNumber, executor, group.getState()::loadService, this::onCheckpointLoaded);
+            storage.loadCheckpoint(executedOpNumber, executor, this::decodeCheckpoint, this::runNextStep);
         }
     }
 
-    private void onCheckpointLoaded(@Nullable GroupService service) {
-        if (service != null) {
-            committedBytes = 0;
-            continueLoading(service);
-        } else if (isCurrent()) {
-            group.onCheckpointInvalid(executedOpNumber);
+    /** Runs off the loop, and returns the next step. A later release's checkpoint stops the replica, and stays. */
+    private Runnable decodeCheckpoint(InputStream content) throws IOException {
+        try {
+            GroupService service = group.getState().loadService(content);
+            return () -> startExecution(service);
+        } catch (UnknownVersionException e) {
+            return () -> group.fail(e);
         }
+    }
+
+    /** @param step null if the checkpoint is invalid */
+    private void runNextStep(@Nullable Runnable step) {
+        if (!isCurrent()) {
+            return;
+        }
+        if (step == null) {
+            group.onCheckpointInvalid(executedOpNumber);
+        } else {
+            step.run();
+        }
+    }
+
+    private void startExecution(GroupService service) {
+        committedBytes = 0;
+        continueLoading(service);
     }
 
     /** A state transfer, a reset or a failure may have replaced this loader in the meantime. */

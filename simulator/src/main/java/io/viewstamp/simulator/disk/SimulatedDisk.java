@@ -136,6 +136,20 @@ public final class SimulatedDisk {
         Objects.requireNonNull(files.get(name), name).flipBit(position);
     }
 
+    public void editFile(String name, Consumer<byte[]> editor) {
+        Inode inode = Objects.requireNonNull(files.get(name), name);
+        byte[] content = readContent(inode);
+        editor.accept(content);
+        inode.write(0, content, 0, content.length);
+        inode.sync();
+    }
+
+    private static byte[] readContent(Inode inode) {
+        byte[] content = new byte[inode.getSizeBytes()];
+        inode.read(0, content, 0, content.length);
+        return content;
+    }
+
     public void truncateFile(String name, int sizeBytes) {
         Objects.requireNonNull(files.get(name), name).truncate(sizeBytes);
     }
@@ -197,9 +211,7 @@ public final class SimulatedDisk {
     void syncFile(String name, Inode inode) {
         inode.sync();
         if (name.startsWith("checkpoint-")) {
-            byte[] content = new byte[inode.getSizeBytes()];
-            inode.read(0, content, 0, content.length);
-            checkpointListener.accept(name, content);
+            checkpointListener.accept(name, readContent(inode));
         }
     }
 

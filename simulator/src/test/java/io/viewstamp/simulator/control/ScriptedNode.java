@@ -1,4 +1,8 @@
 package io.viewstamp.simulator.control;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
@@ -17,6 +21,8 @@ import java.util.SplittableRandom;
 
 /** A simulated machine that runs the production node, with faults that a test injects one by one. */
 public final class ScriptedNode {
+    private static final int CHECKPOINT_HEADER_BYTES = 24;
+
     public final SimulatedDisk disk;
 
     private final ScriptedCluster cluster;
@@ -106,10 +112,23 @@ public final class ScriptedNode {
 
     /** Flips a bit in the middle of each checkpoint file. */
     public void damageCheckpoints() {
+        editCheckpoints(content -> content[content.length / 2] ^= 1);
+    }
+
+    /** Flips a bit at {@code offset} of the snapshot in each checkpoint file, and corrects the file's checksum. */
+    public void flipSnapshotBit(int offset) {
+        editCheckpoints(content -> {
+            content[CHECKPOINT_HEADER_BYTES + offset] ^= 2;
+            int checksumOffset = content.length - Integer.BYTES;
+            CRC32C checksum = new CRC32C();
+            checksum.update(content, 0, checksumOffset);
+            ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).putInt(checksumOffset, (int) checksum.getValue());
+        });
+    }
+
+    private void editCheckpoints(Consumer<byte[]> editor) {
         checkpointDamaged = true;
-        disk.listFiles().stream()
-                .filter(name -> name.startsWith("checkpoint-"))
-                .forEach(name -> disk.flipBit(name, disk.getSizeBytes(name) / 2));
+        disk.listFiles().stream().filter(name -> name.startsWith("checkpoint-")).forEach(name -> disk.editFile(name, editor));
     }
 
     public void resetConnections() {

@@ -1,4 +1,6 @@
 package io.viewstamp.simulator.failures;
+import io.viewstamp.replication.ProtocolEvent;
+import java.util.stream.Stream;
 
 import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.Test;
 /** Replicas that have rejoined their group before their state is in memory. */
 class StateLoadingTest extends ScriptedFailureTest {
     private static final int KEY_COUNT = 200;
+    private static final int SNAPSHOT_MAGIC_OFFSET = 0;
+    private static final int SNAPSHOT_VERSION_OFFSET = 4;
     private static final long FAST_BYTES_PER_SECOND = 100_000_000;
     private static final String VALUE = "v".repeat(10_000);
 
@@ -101,6 +105,43 @@ class StateLoadingTest extends ScriptedFailureTest {
         MemberStatus member = getMember(cluster.getStatus(rebooted, NAMESPACE), rebooted);
         assertThat(member.getStatus()).isEqualTo("recovering");
         assertThat(member.getLoading()).isFalse();
+    }
+
+    @Test
+    void checkpointsOfAnUnknownVersionAreKeptWithTheirLogs() {
+        startWithKeys(100_000, FAST_BYTES_PER_SECOND);
+        List<ScriptedNode> nodes = Stream.concat(Stream.of(primary), backups.stream()).map(cluster::getNode).toList();
+
+        // The second round restores the version, as the return to a later release would.
+        for (int round = 0; round < 2; round++) {
+            nodes.forEach(ScriptedNode::kill);
+            nodes.forEach(node -> node.flipSnapshotBit(SNAPSHOT_VERSION_OFFSET));
+            nodes.forEach(ScriptedNode::start);
+            cluster.runForMillis(10_000);
+        }
+
+        assertKeysOn(backups.getFirst());
+        assertThat(nodes).allSatisfy(node -> assertThat(node.disk.listDamagedFiles()).isEmpty());
+    }
+
+    @Test
+    void undecodableCheckpointOfAnotherMemberDoesNotReplaceARebootedReplicasState() {
+        startWithKeys(100_000, FAST_BYTES_PER_SECOND);
+        ScriptedNode node = cluster.getNode(backups.getFirst());
+        node.kill();
+        node.disk.losePower();
+        // Exceeds the log that a primary keeps for a lagging backup.
+        client.startCalls(2_000, 10, _ -> client.namespace.putAsync("filler", VALUE)).forEach(client::await);
+        cluster.runForMillis(2_000);
+        cluster.getNode(primary).flipSnapshotBit(SNAPSHOT_MAGIC_OFFSET);
+
+        node.start();
+        cluster.runForMillis(2_000);
+
+        assertThat(node.countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED)).isPositive();
+        assertThat(node.countEvents(ProtocolEvent.CHECKPOINT_INSTALLED)).isZero();
+        cluster.getNode(primary).flipSnapshotBit(SNAPSHOT_MAGIC_OFFSET);
+        assertKeysOn(backups.getFirst());
     }
 
     @Test
