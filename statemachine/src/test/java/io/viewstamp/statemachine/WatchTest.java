@@ -12,8 +12,16 @@ import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchTest {
     private final TestGroup group = TestGroup.createActive(new NamespaceOptions(1 << 20, 300_000, 10, 10_000, 1000), 0);
@@ -66,6 +74,43 @@ class WatchTest {
         assertThat(caller.getEvents()).hasSize(75);
         assertThat(caller.responses.getLast().getWatch().getEventsList()).isEmpty();
         assertThat(completeRevision).isEqualTo(group.getRevision());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void watchesThatCatchUpTogetherEachGetExactlyTheirEvents(long seed) {
+        record OpenWatch(TestCaller caller, String key, long startRevision) {}
+        Random random = new Random(seed);
+        writeRevisions(30);
+        List<OpenWatch> watches = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            OpenWatch open = new OpenWatch(
+                    new TestCaller(), List.of("a", "b", "c").get(random.nextInt(3)), random.nextInt(2, 35));
+            // Each response uses up the time slice, so the watches are behind at the same time.
+            open.caller.onSend = () -> group.nowMillis++;
+            open.caller.responseLimit = random.nextInt(1, 40);
+            group.send(watch(open.key, "", open.startRevision), open.caller);
+            watches.add(open);
+        }
+        group.runConfirmations();
+        writeRevisions(5);
+        watches.forEach(open -> resumeCaller(open.caller));
+        writeRevisions(1);
+
+        Set<Event> distinctEvents = Collections.newSetFromMap(new IdentityHashMap<>());
+        int eventCount = 0;
+        for (OpenWatch open : watches) {
+            assertThat(listRevisions(open.caller))
+                    .isEqualTo(LongStream.rangeClosed(open.startRevision, group.getRevision())
+                            .boxed()
+                            .toList());
+            assertThat(open.caller.getEvents())
+                    .map(event -> event.getKeyValue().getKey().toStringUtf8())
+                    .containsOnly(open.key);
+            distinctEvents.addAll(open.caller.getEvents());
+            eventCount += open.caller.getEvents().size();
+        }
+        assertThat(distinctEvents.size()).as("events read from the history").isLessThan(eventCount / 4);
     }
 
     @Test

@@ -34,7 +34,8 @@ final class HostedState implements ServiceContext {
 
     /** May run on any thread. */
     GroupService loadService(InputStream content) throws IOException {
-        return NamespaceService.restore(this, content, replicaLoop.getContext().options().namespace());
+        return NamespaceService.restore(
+                this, content, replicaLoop.getContext().options().namespace());
     }
 
     GroupService getService() {
@@ -65,7 +66,8 @@ final class HostedState implements ServiceContext {
 
     private void replaceState(@Nullable GroupService newService, @Nullable StateLoader newLoader) {
         if (isServing()) {
-            throw new IllegalStateException("the state of group " + group.getGroupId() + " is replaced while it is serving");
+            throw new IllegalStateException(
+                    "the state of group " + group.getGroupId() + " is replaced while it is serving");
         }
         service = newService;
         loader = newLoader;

@@ -33,7 +33,8 @@ final class StateCopy {
     private static @Nullable GroupService build(HostedGroup group, Snapshot snapshot, Map<Long, byte[]> commands) {
         try (ByteString.Output content = ByteString.newOutput()) {
             snapshot.writeTo(content);
-            GroupService copy = group.getState().loadService(content.toByteString().newInput());
+            GroupService copy =
+                    group.getState().loadService(content.toByteString().newInput());
             commands.forEach(copy::apply);
             return copy;
         } catch (IOException | RuntimeException e) {

@@ -1,11 +1,11 @@
 package io.viewstamp.server.hosting;
-import io.viewstamp.statemachine.UnknownVersionException;
-import java.io.InputStream;
-import java.io.IOException;
 
 import io.viewstamp.replication.Replica;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.UnknownVersionException;
 import io.viewstamp.storage.GroupStorage;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,4 @@
 package io.viewstamp.simulator.control;
-import java.util.function.Consumer;
-import java.util.zip.CRC32C;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
@@ -15,9 +11,13 @@ import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
 import io.viewstamp.storage.StorageOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** A simulated machine that runs the production node, with faults that a test injects one by one. */
 public final class ScriptedNode {
@@ -128,7 +128,9 @@ public final class ScriptedNode {
 
     private void editCheckpoints(Consumer<byte[]> editor) {
         checkpointDamaged = true;
-        disk.listFiles().stream().filter(name -> name.startsWith("checkpoint-")).forEach(name -> disk.editFile(name, editor));
+        disk.listFiles().stream()
+                .filter(name -> name.startsWith("checkpoint-"))
+                .forEach(name -> disk.editFile(name, editor));
     }
 
     public void resetConnections() {

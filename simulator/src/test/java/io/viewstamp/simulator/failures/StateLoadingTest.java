@@ -1,6 +1,4 @@
 package io.viewstamp.simulator.failures;
-import io.viewstamp.replication.ProtocolEvent;
-import java.util.stream.Stream;
 
 import static io.viewstamp.simulator.failures.ScriptedClient.NAMESPACE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +8,12 @@ import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
+import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that have rejoined their group before their state is in memory. */
@@ -110,7 +110,9 @@ class StateLoadingTest extends ScriptedFailureTest {
     @Test
     void checkpointsOfAnUnknownVersionAreKeptWithTheirLogs() {
         startWithKeys(100_000, FAST_BYTES_PER_SECOND);
-        List<ScriptedNode> nodes = Stream.concat(Stream.of(primary), backups.stream()).map(cluster::getNode).toList();
+        List<ScriptedNode> nodes = Stream.concat(Stream.of(primary), backups.stream())
+                .map(cluster::getNode)
+                .toList();
 
         // The second round restores the version, as the return to a later release would.
         for (int round = 0; round < 2; round++) {
@@ -121,7 +123,8 @@ class StateLoadingTest extends ScriptedFailureTest {
         }
 
         assertKeysOn(backups.getFirst());
-        assertThat(nodes).allSatisfy(node -> assertThat(node.disk.listDamagedFiles()).isEmpty());
+        assertThat(nodes)
+                .allSatisfy(node -> assertThat(node.disk.listDamagedFiles()).isEmpty());
     }
 
     @Test
@@ -131,7 +134,8 @@ class StateLoadingTest extends ScriptedFailureTest {
         node.kill();
         node.disk.losePower();
         // Exceeds the log that a primary keeps for a lagging backup.
-        client.startCalls(2_000, 10, _ -> client.namespace.putAsync("filler", VALUE)).forEach(client::await);
+        client.startCalls(2_000, 10, _ -> client.namespace.putAsync("filler", VALUE))
+                .forEach(client::await);
         cluster.runForMillis(2_000);
         cluster.getNode(primary).flipSnapshotBit(SNAPSHOT_MAGIC_OFFSET);
 
