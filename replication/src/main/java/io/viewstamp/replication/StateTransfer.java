@@ -160,7 +160,8 @@ final class StateTransfer {
         if (download != null && download.isLoaded()) {
             staged.clear();
             stagedAfterOpNumber = download.opNumber;
-            sourceCommitNumber = Math.max(sourceCommitNumber, download.opNumber);
+            staged.addAll(download.getPrefetchedEntries());
+            sourceCommitNumber = Math.max(sourceCommitNumber, getStagedOpNumber());
         }
         long committedOpNumber = Math.min(sourceCommitNumber, getStagedOpNumber());
         boolean installable = committedOpNumber > state.getCommitNumber() && committedOpNumber >= state.getOpNumber();
