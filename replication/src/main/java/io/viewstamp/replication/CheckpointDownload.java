@@ -1,8 +1,4 @@
 package io.viewstamp.replication;
-import io.viewstamp.replication.Message.NewState;
-import io.viewstamp.replication.Message.GetState;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.viewstamp.replication.Message.CheckpointChunk;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
@@ -12,10 +8,7 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Pulls one checkpoint file in checksummed chunks, and resumes at the first missing one after a loss. Meanwhile it
- * prefetches the committed log after the checkpoint, without retransmission; a {@link StateTransfer} fetches the rest.
- */
+/** Pulls one checkpoint file in checksummed chunks, and resumes at the first missing one after a loss. */
 final class CheckpointDownload {
     static final int CHUNK_BYTES = 256 * 1024;
     private static final int MIN_WINDOW_BYTES = 2 * CHUNK_BYTES;
@@ -27,7 +20,6 @@ final class CheckpointDownload {
     private static final long RETRY_MILLIS = 1_000;
 
     final long opNumber;
-    final long prefetchId;
 
     private final ReplicaContext context;
     private final String source;
@@ -36,7 +28,6 @@ final class CheckpointDownload {
     private final Checkpoints.Receiver receiver;
     private final BulkReplyMonitor monitor;
     private final Map<Long, byte[]> earlyChunks = new HashMap<>();
-    private final List<byte[]> prefetchedEntries = new ArrayList<>();
     private long requestedBytes;
     private long receivedBytes;
     private long writtenBytes;
@@ -57,28 +48,7 @@ final class CheckpointDownload {
         monitor = new BulkReplyMonitor(context, source, RETRY_MILLIS);
         windowStartMillis = context.clock.getMillis();
         context.host.onEvent(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED);
-        prefetchId = context.host.getRandom().nextLong();
         requestChunks();
-        prefetchEntries();
-    }
-
-    private void prefetchEntries() {
-        context.send(source, new GetState(prefetchId, opNumber + prefetchedEntries.size(), true));
-    }
-
-    void onPrefetchedEntries(NewState reply) {
-        if (reply.firstOpNumber() != opNumber + prefetchedEntries.size() + 1) {
-            return;
-        }
-        prefetchedEntries.addAll(reply.entries());
-        if (!reply.entries().isEmpty() && opNumber + prefetchedEntries.size() < reply.commitNumber()) {
-            prefetchEntries();
-        }
-    }
-
-    /** Returns committed entries, the first of which follows the checkpoint. */
-    List<byte[]> getPrefetchedEntries() {
-        return prefetchedEntries;
     }
 
     static int computeChecksum(byte[] bytes) {

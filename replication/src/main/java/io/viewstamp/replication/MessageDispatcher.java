@@ -62,10 +62,6 @@ final class MessageDispatcher {
             }
             return;
         }
-        if (message instanceof NewState reply && context.download != null && reply.transferId() == context.download.prefetchId) {
-            context.download.onPrefetchedEntries(reply);
-            return;
-        }
         if (message instanceof TransferProbeReply reply) {
             if (context.probingMonitor != null) {
                 context.probingMonitor.onProbeReply(reply);

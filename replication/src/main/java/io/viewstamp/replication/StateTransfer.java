@@ -160,8 +160,7 @@ final class StateTransfer {
         if (download != null && download.isLoaded()) {
             staged.clear();
             stagedAfterOpNumber = download.opNumber;
-            staged.addAll(download.getPrefetchedEntries());
-            sourceCommitNumber = Math.max(sourceCommitNumber, getStagedOpNumber());
+            sourceCommitNumber = Math.max(sourceCommitNumber, download.opNumber);
         }
         long committedOpNumber = Math.min(sourceCommitNumber, getStagedOpNumber());
         boolean installable = committedOpNumber > state.getCommitNumber() && committedOpNumber >= state.getOpNumber();
