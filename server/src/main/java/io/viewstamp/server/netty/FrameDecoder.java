@@ -1,6 +1,4 @@
 package io.viewstamp.server.netty;
-import java.util.Objects;
-import java.lang.ref.WeakReference;
 
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
@@ -19,9 +17,6 @@ final class FrameDecoder {
     private long remainingBytes;
     private byte[] partialFrame = EMPTY;
     private int partialByteCount;
-
-    /** The last assembled frame, whose array a stream of large frames reuses. An idle connection pins no memory. */
-    private WeakReference<byte[]> spareFrame = new WeakReference<>(EMPTY);
 
     FrameDecoder(ConnectionHandler handler) {
         this.handler = handler;
@@ -63,12 +58,8 @@ final class FrameDecoder {
         } else if (length == frameBytes) {
             handler.onFrame(buffer, position, length);
         } else {
-            if (partialByteCount == 0) {
-                partialFrame = Objects.requireNonNullElse(spareFrame.get(), EMPTY);
-            }
             appendPartial(buffer, position, length, (int) frameBytes);
             if (remainingBytes == 0) {
-                spareFrame = new WeakReference<>(partialFrame);
                 handler.onFrame(takePartial(), 0, (int) frameBytes);
             }
         }
