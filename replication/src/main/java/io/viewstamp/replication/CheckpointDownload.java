@@ -44,7 +44,7 @@ final class CheckpointDownload {
         this.sizeBytes = sizeBytes;
         // With equal windows, the largest of a node's downloads would end long after the others.
         windowBytes = Math.clamp(sizeBytes / 5, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES / 2);
-        receiver = context.host.getCheckpoints().openReceiver(opNumber);
+        receiver = context.host.getCheckpoints().openReceiver(opNumber, sizeBytes);
         monitor = new BulkReplyMonitor(context, source, RETRY_MILLIS);
         windowStartMillis = context.clock.getMillis();
         context.host.onEvent(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED);

@@ -12,7 +12,7 @@ public interface Checkpoints {
     Reader openReader(long opNumber);
 
     /** Starts to receive another replica's checkpoint file. */
-    Receiver openReceiver(long opNumber);
+    Receiver openReceiver(long opNumber, long sizeBytes);
 
     /** Replaces the state machine with the initial state. */
     void resetState();

@@ -188,7 +188,7 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     }
 
     @Override
-    public Receiver openReceiver(long opNumber) {
+    public Receiver openReceiver(long opNumber, long sizeBytes) {
         var file = new ByteArrayOutputStream();
         return new Receiver() {
             @Override

@@ -7,6 +7,7 @@ import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.storage.CheckpointReader;
 import io.viewstamp.storage.CheckpointReceiver;
 import io.viewstamp.storage.GroupStorage;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupCheckpoints implements Checkpoints {
     /** A rewrite unpacks the log on the event loop. */
     private static final long MAX_REWRITE_BYTES = 8L * 1024 * 1024;
+
+    private static final long DOWNLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
@@ -139,7 +142,7 @@ final class GroupCheckpoints implements Checkpoints {
 
     /** Only a replica that has lost its state installs a checkpoint undecoded; an invalid one then replaces nothing. */
     @Override
-    public Receiver openReceiver(long opNumber) {
+    public Receiver openReceiver(long opNumber, long sizeBytes) {
         boolean deferred = group.hasLostState() && !immediateLoadingRequired;
         CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
             if (deferred) {
@@ -149,10 +152,25 @@ final class GroupCheckpoints implements Checkpoints {
             return () -> group.getState().setService(service);
         });
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
+        replicaLoop.getDownloads().addDownload(sizeBytes, group::isRecovering, group.getNanoTime());
         return new Receiver() {
+            private boolean closed;
+
             @Override
             public void write(byte[] chunk, Runnable onWritten) {
-                receiver.write(chunk, () -> callbackRunner.accept(onWritten));
+                receiver.write(chunk, () -> reportWritten(onWritten));
+            }
+
+            /** The replica requests further chunks only after this report. */
+            private void reportWritten(Runnable onWritten) {
+                if (closed) {
+                    return;
+                }
+                if (replicaLoop.getDownloads().mustWait(sizeBytes, group.getNanoTime())) {
+                    group.getLoop().schedule(DOWNLOAD_POLL_NANOS, () -> reportWritten(onWritten));
+                } else {
+                    callbackRunner.accept(onWritten);
+                }
             }
 
             @Override
@@ -168,6 +186,7 @@ final class GroupCheckpoints implements Checkpoints {
 
             @Override
             public void close() {
+                closed = true;
                 receiver.close();
             }
         };

@@ -1,0 +1,40 @@
+package io.viewstamp.server.hosting;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets the largest of a loop's recovering replicas download first. With equal shares, most of the node's data would lack
+ * a replica until the very end. Smaller replicas finish later, but the last one does not. See journal/recovery-time.md.
+ */
+final class DownloadScheduler {
+    /** A download that takes longer is limited by its link or its source, and gains nothing from its precedence. */
+    private static final long MAX_PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final double MIN_SIZE_RATIO = 1.5;
+
+    private record Download(long sizeBytes, long startNanos, BooleanSupplier recovering) {}
+
+    private final long minSizeBytes;
+    private final List<Download> largeDownloads = new ArrayList<>();
+
+    /** @param minSizeBytes a smaller download delays no other */
+    DownloadScheduler(long minSizeBytes) {
+        this.minSizeBytes = minSizeBytes;
+    }
+
+    /** The download keeps its precedence while {@code recovering} holds, which includes the transfer of the log. */
+    void addDownload(long sizeBytes, BooleanSupplier recovering, long nowNanos) {
+        if (sizeBytes >= minSizeBytes) {
+            largeDownloads.add(new Download(sizeBytes, nowNanos, recovering));
+        }
+    }
+
+    boolean mustWait(long sizeBytes, long nowNanos) {
+        largeDownloads.removeIf(download ->
+                nowNanos - download.startNanos >= MAX_PRECEDENCE_NANOS || !download.recovering.getAsBoolean());
+        return largeDownloads.stream().anyMatch(download -> download.sizeBytes >= MIN_SIZE_RATIO * sizeBytes);
+    }
+}
