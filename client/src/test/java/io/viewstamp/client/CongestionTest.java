@@ -235,8 +235,9 @@ class CongestionTest extends ScriptedTest {
         getValue(read);
     }
 
-    @Test
-    void unansweredRenewalKeepsItsConnectionUntilPacketsAreLost() {
+    @ParameterizedTest
+    @CsvSource({"true, 200", "false, 1700"})
+    void unansweredRenewalKeepsItsConnectionLongerWithoutPacketLoss(boolean losesPacketsLater, int delayMillis) {
         cluster.renewsSessions = false;
         a.losesPackets = false;
         cluster.openSession(namespace, 12_000);
@@ -246,8 +247,8 @@ class CongestionTest extends ScriptedTest {
         loop.advanceMillis(3000);
         assertThat(a.takeAll(RENEW_SESSIONS)).isEmpty();
 
-        a.losesPackets = true;
-        loop.advanceMillis(200);
+        a.losesPackets = losesPacketsLater;
+        loop.advanceMillis(delayMillis);
         assertThat(a.take(RENEW_SESSIONS).link()).isNotSameAs(stalled.link());
     }
 

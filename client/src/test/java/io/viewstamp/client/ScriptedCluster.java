@@ -255,7 +255,7 @@ final class ScriptedCluster implements Transport {
         }
 
         @Override
-        public boolean pollRetransmission() {
+        public boolean pollPacketLoss() {
             return node.losesPackets;
         }
 

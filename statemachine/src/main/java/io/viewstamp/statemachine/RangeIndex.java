@@ -19,6 +19,7 @@ final class RangeIndex<T> {
         valueCountByPrefixLength.merge(prefix.size(), 1, Integer::sum);
     }
 
+    /** {@code value} must have been added with {@code range}. */
     void remove(KeyRange range, T value) {
         ByteString prefix = range.getCommonPrefix();
         rangesByPrefix.computeIfPresent(

@@ -82,7 +82,7 @@ final class Watches {
     private final RangeIndex<Group> groupIndex = new RangeIndex<>();
     private final List<Group> unflushedGroups = new ArrayList<>();
 
-    /** The watches that are behind, and may join the catch-up step of another one. */
+    /** The watches that may join another's catch-up step. One that was unwritable is absent until its own next step. */
     private final Set<Watch> laggingWatches = new LinkedHashSet<>();
 
     Watches(ServiceContext context, NamespaceState state) {
@@ -236,6 +236,9 @@ final class Watches {
         private int silentRoundCount;
         private boolean isProgressRequested;
 
+        /** Another watch's step has advanced this one, which therefore skips its own turn. */
+        private boolean hasJoinedStep;
+
         private Watch(Request request, Caller caller) {
             super(caller, request.getId());
             this.request = request.getWatch();
@@ -322,12 +325,20 @@ final class Watches {
 
         @Override
         void catchUp() {
-            checkNotCompacted();
-            new CatchUpStep(this).run();
+            if (!hasJoinedStep) {
+                checkNotCompacted();
+                new CatchUpStep(this).run();
+            }
+            hasJoinedStep = false;
         }
 
         /** {@code events} are all that match from {@link #nextRevision} or earlier through {@code completeRevision}. */
         private void finishStep(List<Event> events, long completeRevision) {
+            if (!caller.isWritable()) {
+                // An earlier watch of this step has filled the same connection.
+                return;
+            }
+            hasJoinedStep = completeRevision >= nextRevision;
             List<Event> unsentEvents = selectUnsentEvents(events);
             if (completeRevision >= nextRevision || completeRevision == keys.getRevision()) {
                 sendResponse(

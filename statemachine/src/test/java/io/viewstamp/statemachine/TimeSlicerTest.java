@@ -36,6 +36,14 @@ class TimeSlicerTest {
     }
 
     @Test
+    void sliceGrowsAfterALongIteration() {
+        group.nowMillis += 100;
+        group.runInNextIteration(() -> group.primary.stopServing());
+        group.runDeferredActions();
+        assertThat(scanner.responses).hasSize(3).noneMatch(response -> response.hasFailure());
+    }
+
+    @Test
     void waitingScansAreRedirectedByAViewChange() {
         group.primary.stopServing();
         group.runDeferredActions();

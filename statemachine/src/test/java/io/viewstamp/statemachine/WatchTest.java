@@ -114,6 +114,25 @@ class WatchTest {
     }
 
     @Test
+    void sharedCatchUpStopsAtAFullConnection() {
+        writeRevisions(3);
+        TestCaller caller = new TestCaller();
+        caller.onSend = () -> group.nowMillis++;
+        for (int requestId = 1; requestId <= 20; requestId++) {
+            group.primary.handle(watch("c", "", 2).setId(requestId).build(), caller);
+        }
+        group.runConfirmations();
+        caller.responseLimit = caller.responses.size() + 2;
+
+        group.runDeferredActions();
+        assertThat(caller.responses).hasSize(caller.responseLimit);
+
+        resumeCaller(caller);
+        group.runDeferredActions();
+        assertThat(caller.getEvents()).hasSize(60);
+    }
+
+    @Test
     void silentWatchReportsProgressOnlyAfterAConfirmation() {
         TestCaller caller = group.openStream(watch("silent", "", 0));
         writeRevisions(5);

@@ -7,8 +7,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Tells whether the late answers on a connection come from the network or from a busy node. A node's kernel
- * acknowledges packets however busy the node is, so only the network causes retransmissions. Holding calls back from a
- * busy node would make each of them wait for more of its slow round trips. See journal/failover.md.
+ * acknowledges packets however busy the node is, so only the network causes frequent retransmissions. Holding calls back
+ * from a busy node would make each of them wait for more of its slow round trips. See journal/failover.md.
  */
 final class LossDetector {
     /** A poll is a system call. */
@@ -21,15 +21,15 @@ final class LossDetector {
 
     private static final int MAX_SAFE_WINDOW_SIZE = 16;
 
-    private final BooleanSupplier retransmissionPoller;
+    private final BooleanSupplier lossPoller;
     private long nextPollNanos;
     private long lossEndNanos;
 
     /** A decaying maximum of the sizes of requests and responses. */
     private int recentFrameBytes;
 
-    LossDetector(BooleanSupplier retransmissionPoller) {
-        this.retransmissionPoller = retransmissionPoller;
+    LossDetector(BooleanSupplier lossPoller) {
+        this.lossPoller = lossPoller;
     }
 
     void recordFrame(int frameBytes) {
@@ -39,7 +39,7 @@ final class LossDetector {
     boolean hasRecentLoss(long nowNanos) {
         if (nowNanos >= nextPollNanos) {
             nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-            if (retransmissionPoller.getAsBoolean()) {
+            if (lossPoller.getAsBoolean()) {
                 lossEndNanos = nowNanos + LOSS_PERIOD_NANOS;
             }
         }

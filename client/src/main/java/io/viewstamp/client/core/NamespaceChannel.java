@@ -439,7 +439,8 @@ public final class NamespaceChannel {
         NodeConnection primary = Objects.requireNonNull(locator.getPrimary());
         if (nowNanos < deadlineNanos) {
             core.wakeAt(deadlineNanos);
-        } else if (primary.getLossDetector().hasRecentLoss(nowNanos)) {
+        } else if (nowNanos >= renewalTimeout.getFinalDeadlineNanos(renewal)
+                || primary.getLossDetector().hasRecentLoss(nowNanos)) {
             renewalTimeout.recordTimeout();
             primary.failAfterTimeout("no response to a session renewal");
         } else {

@@ -38,7 +38,7 @@ final class NodeConnection {
     private final ClientCore core;
     private final String address;
     private final RequestTable requests = new RequestTable();
-    private final LossDetector lossDetector = new LossDetector(this::pollRetransmission);
+    private final LossDetector lossDetector = new LossDetector(this::pollPacketLoss);
     private final SendPacer pacer = new SendPacer(lossDetector);
     private Transport.@Nullable Connection connection;
 
@@ -191,8 +191,8 @@ final class NodeConnection {
         requests.clear();
     }
 
-    private boolean pollRetransmission() {
-        return connection == null || connection.pollRetransmission();
+    private boolean pollPacketLoss() {
+        return connection == null || connection.pollPacketLoss();
     }
 
     private boolean isIdle() {

@@ -5,13 +5,13 @@ import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 /**
  * Decides when an unanswered renewal makes the client replace its connection. After several lost packets, TCP waits
  * longer for the next retransmission than a session lasts, while a new connection works at once. No ping detects this
- * if watch events still arrive in the other direction. Without packet loss the connection stays, because reconnecting
- * clients would only add to the work of a busy node.
+ * if watch events still arrive in the other direction.
  */
 final class RenewalTimeout {
     private static final long MIN_TIMEOUT_NANOS = SECOND_NANOS;
     private static final long MAX_TIMEOUT_NANOS = 10 * SECOND_NANOS;
     private static final int MAX_DOUBLING_COUNT = 2;
+    private static final int FINAL_DEADLINE_FACTOR = 3;
 
     private long initialTimeoutNanos;
 
@@ -23,8 +23,14 @@ final class RenewalTimeout {
         initialTimeoutNanos = Math.min(Math.max(MIN_TIMEOUT_NANOS, callTimeoutNanos / 4), MAX_TIMEOUT_NANOS);
     }
 
+    /** Applies during packet loss. */
     long getDeadlineNanos(Call renewal) {
         return renewal.sentNanos + (initialTimeoutNanos << doublingCount);
+    }
+
+    /** Without visible loss the node is probably busy, and reconnecting adds to its work; but a proxy may hide the loss. */
+    long getFinalDeadlineNanos(Call renewal) {
+        return renewal.sentNanos + FINAL_DEADLINE_FACTOR * (initialTimeoutNanos << doublingCount);
     }
 
     void recordTimeout() {

@@ -121,7 +121,7 @@ final class NettyConnection implements Transport.Connection {
     }
 
     @Override
-    public boolean pollRetransmission() {
+    public boolean pollPacketLoss() {
         if (channel == null || channel instanceof NioSocketChannel || !channel.isActive()) {
             return true;
         }

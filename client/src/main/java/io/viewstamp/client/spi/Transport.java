@@ -16,8 +16,8 @@ public interface Transport {
         /** Sends {@code message} as one frame; buffers it while the connection is being established. */
         void send(MessageLite message);
 
-        /** Returns false if it is known that no packet was retransmitted since the previous call. */
-        default boolean pollRetransmission() {
+        /** Returns false if it is known that the connection has had no significant packet loss since the previous call. */
+        default boolean pollPacketLoss() {
             return true;
         }
 

@@ -55,7 +55,7 @@ final class AdmissionControl {
         return request.hasRenewSessions();
     }
 
-    boolean hasAllowance(ConnectionAccount connection) {
+    private boolean hasAllowance(ConnectionAccount connection) {
         return connection.usedAllowance < Math.ceilDiv(maxWeight, WEIGHT_LIMIT_PER_ALLOWED_REQUEST)
                 && usedAllowance < (long) TOTAL_ALLOWANCE_FACTOR * maxWeight;
     }

@@ -15,14 +15,16 @@ final class DownloadScheduler {
 
     private static final double MIN_SIZE_RATIO = 1.5;
 
+    /** A download that takes less time at the full rate delays no other. */
+    private static final double MIN_TRANSFER_SECONDS = 0.15;
+
     private record Download(long sizeBytes, long startNanos, BooleanSupplier recovering) {}
 
     private final long minSizeBytes;
     private final List<Download> largeDownloads = new ArrayList<>();
 
-    /** @param minSizeBytes a smaller download delays no other */
-    DownloadScheduler(long minSizeBytes) {
-        this.minSizeBytes = minSizeBytes;
+    DownloadScheduler(long bulkBytesPerSecond) {
+        this.minSizeBytes = (long) (bulkBytesPerSecond * MIN_TRANSFER_SECONDS);
     }
 
     /** The download keeps its precedence while {@code recovering} holds, which includes the transfer of the log. */
@@ -32,9 +34,11 @@ final class DownloadScheduler {
         }
     }
 
-    boolean mustWait(long sizeBytes, long nowNanos) {
+    /** Also limits the wait since {@code startNanos}, because a large download may fail and restart without end. */
+    boolean mustWait(long sizeBytes, long startNanos, long nowNanos) {
         largeDownloads.removeIf(download ->
                 nowNanos - download.startNanos >= MAX_PRECEDENCE_NANOS || !download.recovering.getAsBoolean());
-        return largeDownloads.stream().anyMatch(download -> download.sizeBytes >= MIN_SIZE_RATIO * sizeBytes);
+        return nowNanos - startNanos < MAX_PRECEDENCE_NANOS
+                && largeDownloads.stream().anyMatch(download -> download.sizeBytes >= MIN_SIZE_RATIO * sizeBytes);
     }
 }

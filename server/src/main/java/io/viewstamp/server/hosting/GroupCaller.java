@@ -91,8 +91,7 @@ final class GroupCaller implements Caller {
     }
 
     boolean tryOpenStream(long requestId) {
-        if (streamCount >= MAX_STREAM_COUNT
-                || !(admission.hasAllowance(source.getAccount()) || admission.hasCapacity(account, false))) {
+        if (streamCount >= MAX_STREAM_COUNT || !admission.hasCapacity(account, false)) {
             return false;
         }
         weightsById.put(requestId, STREAM_WEIGHT);

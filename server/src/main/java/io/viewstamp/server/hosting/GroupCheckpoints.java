@@ -152,7 +152,8 @@ final class GroupCheckpoints implements Checkpoints {
             return () -> group.getState().setService(service);
         });
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
-        replicaLoop.getDownloads().addDownload(sizeBytes, group::isRecovering, group.getNanoTime());
+        long startNanos = group.getNanoTime();
+        replicaLoop.getDownloads().addDownload(sizeBytes, group::isRecovering, startNanos);
         return new Receiver() {
             private boolean closed;
 
@@ -161,12 +162,13 @@ final class GroupCheckpoints implements Checkpoints {
                 receiver.write(chunk, () -> reportWritten(onWritten));
             }
 
-            /** The replica requests further chunks only after this report. */
+            // The replica requests further chunks only after this report.
             private void reportWritten(Runnable onWritten) {
                 if (closed) {
                     return;
                 }
-                if (replicaLoop.getDownloads().mustWait(sizeBytes, group.getNanoTime())) {
+                if (group.isRecovering()
+                        && replicaLoop.getDownloads().mustWait(sizeBytes, startNanos, group.getNanoTime())) {
                     group.getLoop().schedule(DOWNLOAD_POLL_NANOS, () -> reportWritten(onWritten));
                 } else {
                     callbackRunner.accept(onWritten);

@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Each queue dispatches at most a quantum per loop iteration, and parks the rest. Every request on the loop takes
  * several iterations, so their length must not depend on the backlog of the busiest group. Renewals are exempt.
- * The quantum grows with the connections that were read in the iteration: a read costs about as much as a request, so
- * with a fixed quantum the loop would spend most of its time on requests that it only parks.
+ * The quantum grows with the connections that were read in the iteration: a socket read costs about as much as a request,
+ * so with a fixed quantum the loop would spend most of its time on requests that it only parks.
  */
 final class GroupRequests {
     /** A smaller quantum costs a busy group much of its throughput; see journal/overload.md. */
@@ -146,6 +146,7 @@ final class GroupRequests {
             activeCallerCount = 0;
             reads.dispatchedWeight = 0;
             writes.dispatchedWeight = 0;
+            renewals.dispatchedWeight = 0;
         }
     }
 

@@ -29,7 +29,6 @@ final class ReplicaLoop {
     private static final int TICKS_PER_KEEPALIVE = 50;
     private static final long UNKNOWN_GROUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MAX_UNKNOWN_GROUP_COUNT = 1024;
-    private static final int LARGE_DOWNLOADS_PER_SECOND = 6;
     private static final long MAX_PENDING_STORAGE_BYTES = 128L * 1024 * 1024;
 
     private final Loop loop;
@@ -58,7 +57,7 @@ final class ReplicaLoop {
         this.context = context;
         this.durability = new DurabilityQueue(loop);
         this.admission = new AdmissionControl(context.options().maxOpenRequests());
-        this.downloads = new DownloadScheduler(context.options().bulkBytesPerSecond() / LARGE_DOWNLOADS_PER_SECOND);
+        this.downloads = new DownloadScheduler(context.options().bulkBytesPerSecond());
         this.historyBudget = new HistoryBudget(
                 context.options().historyBudgetBytes() / loopCount,
                 context.options().namespace());

@@ -1,5 +1,7 @@
 package io.viewstamp.simulator.control;
 
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
@@ -32,6 +34,7 @@ public final class ScriptedNode {
     private SimulatedProcess process;
     private SimulatedNodeRuntime runtime;
     private int replicaLoopCount = 1;
+    private int overloadedCount;
     private boolean checkpointDamaged;
 
     ScriptedNode(ScriptedCluster cluster, NodeIdentity identity, SplittableRandom random) {
@@ -58,6 +61,11 @@ public final class ScriptedNode {
             @Override
             public void onProtocolEvent(long groupId, ProtocolEvent event) {
                 eventCounts.merge(event, 1, Integer::sum);
+            }
+
+            @Override
+            public void onResponseSent(int loopIndex, Response response) {
+                overloadedCount += response.getFailure().getCode() == FailureCode.OVERLOADED ? 1 : 0;
             }
 
             @Override
@@ -91,6 +99,10 @@ public final class ScriptedNode {
     /** Counts the events of all groups and all runs. */
     public int countEvents(ProtocolEvent event) {
         return eventCounts.getOrDefault(event, 0);
+    }
+
+    public int getOverloadedCount() {
+        return overloadedCount;
     }
 
     public void pause(long durationMillis) {

@@ -47,7 +47,7 @@ public final class Agreement {
             int order = group == null ? -1 : DESCRIPTOR_ORDER.compare(group, latest);
             if (group == null) {
                 differences.add(node + " does not know " + name);
-            } else if (order < 0 || (order == 0 && !Groups.listMembers(group).equals(Groups.listMembers(latest)))) {
+            } else if (order < 0 || (order == 0 && !haveSameMembers(group, latest))) {
                 // Formatting hundreds of groups in every poll would delay the polls.
                 differences.add(
                         differences.isEmpty()
@@ -57,6 +57,17 @@ public final class Agreement {
         });
         known.keySet().forEach(name -> differences.add(node + " lists the deleted " + name));
         return differences;
+    }
+
+    /** Sorts only if the order differs, because this runs for every group in every poll. */
+    private static boolean haveSameMembers(NamespaceStatus first, NamespaceStatus second) {
+        boolean sameOrder = first.getMembersCount() == second.getMembersCount();
+        for (int index = 0; sameOrder && index < first.getMembersCount(); index++) {
+            sameOrder = first.getMembers(index)
+                    .getNode()
+                    .equals(second.getMembers(index).getNode());
+        }
+        return sameOrder || Groups.listMembers(first).equals(Groups.listMembers(second));
     }
 
     public static List<String> findStaleReplicas(ClusterStatus status) {
