@@ -64,4 +64,18 @@ None of the kept changes was measured by itself, so their gain in failover laten
 - **Compilation is the largest part that remains.** In the second after a kill, the generators' C2 threads took 5 cores; in a split, those of the nodes took 3.5-8.
   On separate machines the same failover took 217 ms (`scale.md`).
 
+## Third round
+
+The changes of [overload.md](overload.md#thousands-of-connections-with-few-requests-each), alternately on one VM with the seeds 803, 813 and 823. Placement
+differs between runs, so the second row of each fault gives the operations that its namespaces were offered.
+
+| | d066420 | c04b989 |
+|---|---|---|
+| Kill p99 (ms) | 923, 758, 1,106 | 1,647, 751, 821 |
+| Thousands of operations | 44, 45, 62 | 66, 44, 59 |
+| Pause p99 (ms) | 1,308, 701, 757 | 597, 713, 534 |
+| Thousands of operations | 77, 59, 70 | 49, 54, 72 |
+
+The ranges overlap, so no gain is established. The last group serves after 0.5-0.7 s, and the rest is the backlog of CPU-bound loops.
+
 **Not tried:** connections to the next primary in advance, which would double their number; method profiles from a training run.

@@ -141,3 +141,36 @@ for its requirement, with a lighter load on the neighbours, and asked for the ch
 
 That change does not touch the first phase. The passing runs also have 915eeee, which stops the client's batching from starving a
 namespace. Whether it explains the 0.79 is not established: the ratio varies by more than its margin.
+
+## Thousands of connections with few requests each
+
+`scenario rebalance` failed 242,335 operations. `scenario overload` has 300 clients with deep pipelines, but `forlane`'s busiest node has about
+4,000 connections with three requests a second each. Its loop needs 0.55-0.6 cores, half of them for system calls, and gets less while all nodes
+compile their state transfer. Counters in the clients showed the order of events: 2,034 renewal timeouts in 5 s, then 20,158 rejections, then
+shed reads. Each defence against overload added load here.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| An iteration read thousands of sockets, and served 512 reads. | Reasoned | The quantum grows with the connections that were read. |
+| A rejection costs the same system calls as an answer, and its retry doubles them. | Rejections precede the failures | Each connection has an allowance of 16 small requests. |
+| Peers were written after thousands of clients, so their answers missed the next iteration. | Reasoned | Peers are flushed first. |
+| A late renewal replaced the connection, which costs a handshake, all pending calls and a catch-up. | The timeouts came first | Without packet loss the client waits three times as long. |
+| `LossDetector` saw loss on loopback, and cut windows to one call. | 1,391 of 3,431 connections had retransmissions. The kernel counted as many duplicate reports as tail loss probes. | Loss is a timeout, or more than one retransmission per 20 writes. |
+| Each lagging watch scanned the history alone, and all shared 1 ms per iteration, so hundreds never caught up. | 40 compaction errors a second, without any reconnection | Up to 256 watches share a scan, and the slice is an eighth of the iteration. |
+
+**One** run each of seed 633 on one VM. The changes were measured in these two sets, not one by one.
+
+| Build | During the growth and the drain | Longest call | Whole run |
+|---|---|---|---|
+| d066420 | Watches failed in all 16 generator loops | | Ended early; an earlier run failed 242,335 operations and 9,759 watches |
+| The first three changes, with an allowance of 6 | About 15,700 failed operations in one collapse, and 3,900 failed watches | The timeout | Ended early |
+| All six | No failure | 2.9 s | Passed: no failed operation or watch, no lost shard |
+
+**Wrong guesses.** Deferred loading was a suspect, but the failures began before any restart. `LossDetector` was suspected of backing off too little; it
+backed off too much. A finite `ssthresh` would tell real loss from probes under CUBIC, but BBR leaves it unset.
+
+**A second reader** found that shared scans degraded to one per watch after the first step, and ignored a connection that filled during a step. It also
+found that a proxy can hide packet loss, hence the later, unconditional renewal timeout. c04b989 fixes all three.
+
+**Cost.** `scenario overload` passes at c04b989 (seed 831) with 0.86 of the peak goodput, below the 0.90-1.09 of earlier passing runs, and a p99 of 104 ms
+beside the hot namespace. The congested network of [scale.md](scale.md) was not measured again, and no test produces real packet loss.

@@ -1,8 +1,8 @@
 # Recovery time under full load
 
 **Problem.** In `recovery-under-load`, a replica of 50 MB must be normal within 5 s of its process's launch, after a reboot and after a
-wipe. Its node recovers about 17 groups with 100-200 MB at once, on a machine that `forlane` and the proxies saturate. **The reboot now meets the limit, and the
-wipe met it in one of two runs;** see [Deferred loading](#deferred-loading).
+wipe. Its node recovers about 17 groups with 100-200 MB at once, on a machine that `forlane` and the proxies saturate. **Both now meet the limit;** see
+[Deferred loading](#deferred-loading) and [The largest replica first](#the-largest-replica-first).
 
 ## First round
 
@@ -76,4 +76,24 @@ Whole runs with the original set-up:
 - **No gain:** an ahead-of-time cache, higher compilation thresholds, less inlining in C1, a small young generation, and no bytecode verification.
 
 What remains is mostly a cold JVM: the main thread, the control loop and C1 take half of the CPU time, and the process gets about 0.7 cores. The
-largest group finishes about 1 s after the others. **Not tried:** fetching its log during its download, and a fresh checkpoint at the source.
+largest group finishes about 1 s after the others.
+
+## The largest replica first
+
+In a wiped node's profile, the kernel's clearing of fresh pages and the interpreter each take about a quarter. The variants below restarted one node with
+250 MB in a running scenario (seed 611), in turn with the unchanged build. Times are seconds from the launch until the 50 MB replica was normal. They
+follow the lengths of the logs, so compare only within a row.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Reusing the array of large frames (8d27473, removed by cacd8bd) | 3.0, 4.3 | 3.1, 3.9 | No |
+| That, and fetching the log during the download (aaf300d, removed by 53fb3b4) | 5.0, 4.2, 4.0 | 5.6, 5.9, 4.6 | No |
+| The first row and `-Xms512m` | 3.0, 4.3 | 3.6, 4.8 | No |
+| The first row and a tenuring threshold of 0 | 3.0, 4.3 | 4.1, 3.8 | No |
+| `-Xmn24m` | 4.4, 3.7 | 5.4, 3.5 | No |
+| **Smaller downloads wait up to 2 s for a large one** (`DownloadScheduler`) | 4.9, 3.0, 4.0, 3.6 | 3.5, 2.4, 2.2, 2.0 | Yes |
+| The same runs, until the node's last replica was normal | 4.9, 3.0, 4.0, 3.6 | 4.9, 3.5, 3.5, 3.5 | |
+
+I expected prefetching to save the round trips at the end. But the fetched entries stayed in the young generation, and the collector's time rose from
+0.2-0.4 s to 0.7-1.5 s. The kept change saves no work: the largest replica gains 1.3 s, smaller ones finish later, and the node as a whole takes as long.
+`docs/performance.md` has whole runs. **Not tried:** a fresh checkpoint at the source, and direct I/O for received checkpoints.
