@@ -105,6 +105,37 @@ class CongestionTest extends ScriptedTest {
     }
 
     @Test
+    void windowToASlowNodeRecoversOnceNoPacketsAreLost() {
+        var unusedFirst = namespace.getAsync("key");
+        a.take(RANGE);
+        loop.advanceMillis(1100);
+        var unusedSecond = namespace.getAsync("key");
+        assertThat(a.takeAll(RANGE)).isEmpty();
+
+        a.losesPackets = false;
+        loop.advanceMillis(1100);
+        var unusedThird = namespace.getAsync("key");
+
+        assertThat(a.takeAll(RANGE)).hasSize(2);
+    }
+
+    @Test
+    void shortQueueIsNotShedWithoutPacketLoss() {
+        a.losesPackets = false;
+        CompletableFuture<?> rejected =
+                namespace.withTimeout(Duration.ofMillis(400)).getAsync("key");
+        var unused = namespace.getAsync("key");
+        List<Exchange> reads = a.takeAll(RANGE);
+        reads.get(0).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
+        loop.advanceMillis(150);
+
+        reads.get(1).respond(createRange(1, false));
+
+        assertThat(answerBatch()).isOne();
+        getValue(rejected);
+    }
+
+    @Test
     void callerThatWaitsForEachAnswerIsNotDelayed() {
         readWithDelay(0);
         for (int readCount = 0; readCount < 5; readCount++) {

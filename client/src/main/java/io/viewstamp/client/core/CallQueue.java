@@ -47,6 +47,10 @@ final class CallQueue {
         return head == null;
     }
 
+    int getCallCount() {
+        return callCount;
+    }
+
     int getInFlightCount() {
         return inFlightCount;
     }

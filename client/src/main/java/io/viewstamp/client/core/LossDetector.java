@@ -19,7 +19,7 @@ final class LossDetector {
     /** About TCP's initial congestion window, which delays a renewal little even on a slow link. */
     private static final int SAFE_WINDOW_BYTES = 16 * 1024;
 
-    private static final int MAX_SAFE_WINDOW_SIZE = 16;
+    static final int MAX_SAFE_WINDOW_SIZE = 16;
 
     private final BooleanSupplier lossPoller;
     private long nextPollNanos;

@@ -49,12 +49,17 @@ final class SendWindow {
 
     /** An attempt from before the last decrease does not show its effect, and causes no further halving. */
     void checkDelay(long sentNanos, int inFlightCount, LossDetector lossDetector, long nowNanos) {
-        if (nowNanos - sentNanos > SEVERE_ROUND_TRIP_NANOS) {
-            decreaseSize(lossDetector.getSafeWindowSize(nowNanos), nowNanos);
-        } else if (nowNanos - sentNanos > MAX_ROUND_TRIP_NANOS && sentNanos >= lastDecreaseNanos) {
-            int minSize = Math.max(MIN_SIZE_AFTER_DELAY, lossDetector.getSafeWindowSize(nowNanos));
-            decreaseSize(Math.max(minSize, inFlightCount / 2), nowNanos);
+        if (nowNanos - sentNanos <= MAX_ROUND_TRIP_NANOS) {
+            return;
         }
+        int safeSize = lossDetector.getSafeWindowSize(nowNanos);
+        if (nowNanos - sentNanos > SEVERE_ROUND_TRIP_NANOS) {
+            decreaseSize(safeSize, nowNanos);
+        } else if (sentNanos >= lastDecreaseNanos) {
+            decreaseSize(Math.max(MIN_SIZE_AFTER_DELAY, inFlightCount / 2), nowNanos);
+        }
+        // Late answers do not grow the window, so one large frame would keep it small for as long as the node is slow.
+        size = Math.max(size, safeSize);
     }
 
     private void decreaseSize(int newSize, long nowNanos) {

@@ -37,6 +37,7 @@ final class LoopContext {
 
     boolean loadRunning;
     boolean closing;
+    boolean unavailabilityLogged;
     long expiredSessionCount;
     long failedWatchCount;
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One worker's handle on one namespace: it sends and records operations, and keeps the worker's session there. */
 final class WorkerHandle {
@@ -186,6 +187,10 @@ final class WorkerHandle {
         long nowNanos = System.nanoTime();
         if (error != null) {
             DriverClient.Failure failure = client.classifyError(error);
+            if (!context.unavailabilityLogged && failure.error().equals("UNAVAILABLE")) {
+                context.unavailabilityLogged = true;
+                LoggerFactory.getLogger(WorkerHandle.class).info("first unavailable call: {}", error.getMessage());
+            }
             return invocation.complete(failure.outcome(), Result.failure(failure.error()), nowNanos);
         }
         lastKey = invocation.call().key();
