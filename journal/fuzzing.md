@@ -33,6 +33,8 @@ after the fixes below.
 The two whole-node targets have had far too few executions, and their coverage was still growing. Replication messages
 are decoded but not delivered to a replica, which trusts its peers.
 
+A further 180 s for each target at c04b989 found nothing, in 26.7 million executions; 45,000 of them were those of the two whole-node targets.
+
 ## Findings
 
 | Target | Finding | Fix |

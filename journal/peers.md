@@ -142,3 +142,14 @@ capacity-single viewstamp cap=293144 3.3/4.8 sat=536927 3.0/3.9 268:7.5,6.2 402:
 capacity-single zookeeper cap=50103 7.6/8.3 sat=28774 6.8/4.5 14.4:3.3,2.6 21.4:3.5,3.0 32.5:9.6,3.4 48.6:8.4,6.2 72.8:13,14 60.8:26,16 54.7:25,28 51.6:12,9.9,22 50.1:5.9,5.3
 capacity viewstamp-etcd cap=77507 9.9/6.3 sat=283144 10.9/7.7 141:18,24 70.4:10.6,7.3,8.0 106:12,13 88.5:10.6,10.1 80:9.4,25,11 75.2:12,7.9,7.5 77.5:7.9,7.0
 ```
+
+## Third comparison
+
+The same command on `capacity` at c04b989, alternately, on two VMs. The third pair with ZooKeeper ran out of time.
+
+| | ops/s at p99 10 ms | Saturated |
+|---|---|---|
+| `baseline` | 145,350; 112,312; 126,693 | 1,092,403; 1,246,416; 1,230,219 |
+| Viewstamp beside it | 570,009; 650,676; 591,859 | 1,258,259; 1,223,756; 1,306,007 |
+| ZooKeeper | 16,839; 53,110; 63,762 | 23,301; 30,561; 32,004 |
+| Viewstamp beside it | 555,262; 709,874 | 1,224,528; 1,262,039 |

@@ -17,4 +17,8 @@ has touched its whole heap, and is flat from minute 15.
 The run reported an infinite p99 for handoffs, as if some shards had never found a successor. The measurement scanned the
 history while leaders were still replacing their records, and missed those that moved behind the scan. In runs of 200 s with
 600 resignations a minute, the old scan reported a missing successor in one run of three. The corrected scan reported none in
-three runs, whose 5,981 handoffs took at most 35 ms, with a p99 of 1.3-16 ms. The 30-minute run was not repeated.
+three runs, whose 5,981 handoffs took at most 35 ms, with a p99 of 1.3-16 ms.
+
+A second run, at c04b989 on a 32-core VM with other work beside it, also had no failed operation, view change, expired session or violation. Its
+929 handoffs took at most 14 ms. Each node held 640 file descriptors and 227-282 MB on disk, and its RSS reached 1,191 MB in minute 21 and 1,197 in
+minute 30. In the four windows from minute 10, the mean heap after a collection rose from 533 to 570 MB, but its minimum was 295, 299, 289 and 285 MB.
