@@ -172,5 +172,9 @@ backed off too much. A finite `ssthresh` would tell real loss from probes under 
 **A second reader** found that shared scans degraded to one per watch after the first step, and ignored a connection that filled during a step. It also
 found that a proxy can hide packet loss, hence the later, unconditional renewal timeout. c04b989 fixes all three.
 
+**Five failures remained** with another seed, and that run did not log their cause. None had an unknown outcome and no shard was lost, which points to
+shedding rather than timeouts. Since 295b6e2, a queue of at most 32 calls sheds none without packet loss, and a window that one large frame has shrunk returns
+to 16 while answers are still late. That seed then passed, in one run, with calls of up to 7.8 s.
+
 **Cost.** `scenario overload` passes at c04b989 (seed 831) with 0.86 of the peak goodput, below the 0.90-1.09 of earlier passing runs, and a p99 of 104 ms
-beside the hot namespace. The congested network of [scale.md](scale.md) was not measured again, and no test produces real packet loss.
+beside the hot namespace. At 295b6e2 the fraction was 1.14. The congested network of [scale.md](scale.md) was not measured again, and no test produces real packet loss.

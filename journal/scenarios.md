@@ -61,6 +61,8 @@ All ran on a shared 32-core VM at load averages of 55-270, so **no time below de
 | c04b989 | `mass-view-change`, 803, 813 and 823 | All passed, with no failed operation or watch. |
 | c04b989 | `recovery-under-load`, 801, 811 and 821 | All passed. The slow transfers took 20-35 s. 0, 20,421 and 102 operations failed and 16-67 shards were lost, which the scenario permits; its later steps take two nodes down at once. |
 | c04b989 | `catalog-down`, 805 | Passed. 19 namespaces were repaired in 22 s. |
+| c04b989 | `rebalance`, 833 | **Failed**: 5 of 80 million operations ended with UNAVAILABLE. Two watches failed. |
+| 295b6e2 | `rebalance`, 833 | Passed: none of 93 million operations failed. The run was slower than the last, with a read p99 of 1,098 ms against 420, and 20 watches failed. |
 
 `node-faults` has not run at full size.
 
