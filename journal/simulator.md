@@ -152,6 +152,8 @@ view only once that is durable, and this one's storage failed in between, so the
 views across a node's processes. A second reader agreed, but found that any second start could then lower the bound; now none can once the view has served or
 a backup has entered it. With that check, the 10,000 seeds from 300,025,000 pass.
 
+With the code of c04b989, all 1,000,000 seeds from 400,000,000 passed, in ten runs of 100,000.
+
 ## The cost of a seed
 
 A million seeds on one machine take about 55 CPU-hours. The aim was a seed several times cheaper with the same events. **It was
