@@ -136,6 +136,38 @@ class CongestionTest extends ScriptedTest {
     }
 
     @Test
+    void queueOfLargeCallsIsShedWithoutPacketLoss() {
+        a.losesPackets = false;
+        String value = "v".repeat(20_000);
+        Namespace limited = namespace.withTimeout(Duration.ofSeconds(2));
+        var unusedFirst = limited.putAsync("key", value);
+        Exchange first = a.takeCommand(Command.BodyCase.PUT);
+        loop.advanceMillis(1200);
+        List<CompletableFuture<?>> queued = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            queued.add(limited.putAsync("key", value));
+        }
+        loop.runDueTasks();
+        first.respondWithRevision(1);
+
+        assertThat(a.takeAll(WRITE)).isEmpty();
+        assertThat(getError(queued.get(4))).hasMessageContaining("overloaded");
+    }
+
+    @Test
+    void lateAttemptDoesNotCancelTheDecreaseAfterARejection() {
+        a.losesPackets = false;
+        var unusedLate = namespace.getAsync("key");
+        a.take(RANGE);
+        loop.advanceMillis(600);
+        var unusedRejected = namespace.getAsync("key");
+        a.take(RANGE).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
+        loop.advanceMillis(100);
+
+        assertThat(a.takeAll(RANGE)).isEmpty();
+    }
+
+    @Test
     void callerThatWaitsForEachAnswerIsNotDelayed() {
         readWithDelay(0);
         for (int readCount = 0; readCount < 5; readCount++) {
@@ -280,6 +312,18 @@ class CongestionTest extends ScriptedTest {
 
         a.losesPackets = losesPacketsLater;
         loop.advanceMillis(delayMillis);
+        assertThat(a.take(RENEW_SESSIONS).link()).isNotSameAs(stalled.link());
+    }
+
+    @Test
+    void renewalWithAShortTtlMovesToANewConnectionWithoutPacketLoss() {
+        cluster.renewsSessions = false;
+        a.losesPackets = false;
+        cluster.openSession(namespace, 4800);
+        loop.advanceMillis(1600);
+        Exchange stalled = a.take(RENEW_SESSIONS);
+        loop.advanceMillis(1950);
+
         assertThat(a.take(RENEW_SESSIONS).link()).isNotSameAs(stalled.link());
     }
 

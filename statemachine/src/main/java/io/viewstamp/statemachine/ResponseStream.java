@@ -21,6 +21,9 @@ abstract class ResponseStream {
     /** Unsubscribes; also called for a stream that has not started. */
     abstract void stop();
 
+    /** Called for a stream that is behind and awaits a call of {@link #catchUp}. */
+    void onCatchUpScheduled() {}
+
     /** Sends a bounded part of what the caller has missed. */
     abstract void catchUp();
 

@@ -127,6 +127,7 @@ final class StreamTable {
     private void scheduleCatchUp(ResponseStream stream) {
         if (stream.isBehind) {
             catchUpQueue.add(stream);
+            stream.onCatchUpScheduled();
         }
     }
 

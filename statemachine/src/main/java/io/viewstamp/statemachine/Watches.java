@@ -82,7 +82,7 @@ final class Watches {
     private final RangeIndex<Group> groupIndex = new RangeIndex<>();
     private final List<Group> unflushedGroups = new ArrayList<>();
 
-    /** The watches that may join another's catch-up step. One that was unwritable is absent until its own next step. */
+    /** The watches that may join another's catch-up step. One that was unwritable is absent until it is scheduled again. */
     private final Set<Watch> laggingWatches = new LinkedHashSet<>();
 
     Watches(ServiceContext context, NamespaceState state) {
@@ -163,6 +163,7 @@ final class Watches {
 
         private final Map<Group, Recipients> recipientsByGroup = new LinkedHashMap<>();
         private final RangeIndex<Recipients> recipientIndex = new RangeIndex<>();
+        private final List<Recipients> matches = new ArrayList<>();
         private final long firstRevision;
 
         /** The size of the responses to all watches. */
@@ -215,14 +216,19 @@ final class Watches {
         }
 
         private void collectEvents(int index) {
-            recipientIndex.forEachMatch(keys.history.getKeyRecord(index), recipients -> {
-                History.Change change = keys.history.getChange(index);
+            recipientIndex.forEachMatch(keys.history.getKeyRecord(index), matches::add);
+            if (matches.isEmpty()) {
+                return;
+            }
+            History.Change change = keys.history.getChange(index);
+            for (Recipients recipients : matches) {
                 if (recipients.group.includesType(change)) {
                     Event event = recipients.group.toEvent(change);
                     responseBytes += (long) event.getSerializedSize() * recipients.watches.size();
                     recipients.events.add(event);
                 }
-            });
+            }
+            matches.clear();
         }
     }
 
@@ -324,6 +330,11 @@ final class Watches {
         }
 
         @Override
+        void onCatchUpScheduled() {
+            laggingWatches.add(this);
+        }
+
+        @Override
         void catchUp() {
             if (!hasJoinedStep) {
                 checkNotCompacted();
@@ -346,6 +357,7 @@ final class Watches {
                         Math.max(nextRevision - 1, completeRevision));
             }
             updateLag();
+            hasJoinedStep &= isBehind;
             if (isProgressRequested && !isBehind) {
                 isProgressRequested = false;
                 if (!unsentEvents.isEmpty()) {

@@ -130,6 +130,9 @@ class WatchTest {
         resumeCaller(caller);
         group.runDeferredActions();
         assertThat(caller.getEvents()).hasSize(60);
+        Set<Event> distinctEvents = Collections.newSetFromMap(new IdentityHashMap<>());
+        distinctEvents.addAll(caller.getEvents());
+        assertThat(distinctEvents.size()).as("events read from the history").isLessThanOrEqualTo(9);
     }
 
     @Test

@@ -47,10 +47,6 @@ final class CallQueue {
         return head == null;
     }
 
-    int getCallCount() {
-        return callCount;
-    }
-
     int getInFlightCount() {
         return inFlightCount;
     }
@@ -160,13 +156,15 @@ final class CallQueue {
     /**
      * Returns the next unsent calls whose deadline is less than two round trips away. In a queue that stays longer
      * than its timeout, every call would otherwise be sent just before its deadline, and no answer would be in time.
+     * The calls of a short queue are kept, because they succeed if the node's stall has ended.
      */
-    List<Call> listLateCalls(long nowNanos) {
+    List<Call> listLateCalls(@Nullable NodeConnection primary, long nowNanos) {
         long minDeadlineNanos = nowNanos + 2 * roundTripNanos;
         if (nextUnsent == null
                 || nextUnsent.deadlineNanos >= minDeadlineNanos
                 // Dropping this write would leave a gap in the request numbers.
-                || (nextUnsent.requestNumber != 0 && nextUnsent != head)) {
+                || (nextUnsent.requestNumber != 0 && nextUnsent != head)
+                || (primary != null && primary.getLossDetector().isShortQueue(callCount, nowNanos))) {
             return List.of();
         }
         if (window.isCongested(nowNanos)) {

@@ -19,7 +19,7 @@ final class LossDetector {
     /** About TCP's initial congestion window, which delays a renewal little even on a slow link. */
     private static final int SAFE_WINDOW_BYTES = 16 * 1024;
 
-    static final int MAX_SAFE_WINDOW_SIZE = 16;
+    private static final int MAX_SAFE_WINDOW_SIZE = 16;
 
     private final BooleanSupplier lossPoller;
     private long nextPollNanos;
@@ -44,6 +44,11 @@ final class LossDetector {
             }
         }
         return nowNanos < lossEndNanos;
+    }
+
+    /** Returns true if there is no loss, and {@code callCount} calls are sent within two round trips. */
+    boolean isShortQueue(int callCount, long nowNanos) {
+        return !hasRecentLoss(nowNanos) && callCount <= 2 * getSafeWindowSize(nowNanos);
     }
 
     /** Returns how many attempts may stay in flight although answers are late. */

@@ -28,9 +28,6 @@ public final class NamespaceChannel {
     private static final long MAX_SCAN_INTERVAL_NANOS = 50 * MILLISECOND_NANOS;
     private static final long SCAN_INTERVAL_PER_CALL_NANOS = MILLISECOND_NANOS / 10;
 
-    /** Without packet loss, so few calls leave within two round trips, and may succeed if the node's stall has ended. */
-    private static final int MAX_UNSHED_CALL_COUNT = 2 * LossDetector.MAX_SAFE_WINDOW_SIZE;
-
     private final ClientCore core;
     private final String name;
     private final PrimaryLocator locator;
@@ -418,14 +415,7 @@ public final class NamespaceChannel {
             // The calls wait for a batch, not for capacity, and the round trip is that of a past stall.
             return;
         }
-        NodeConnection primary = locator.getPrimary();
-        if (nextUnsent != null
-                && queue.getCallCount() <= MAX_UNSHED_CALL_COUNT
-                && primary != null
-                && !primary.getLossDetector().hasRecentLoss(nowNanos)) {
-            return;
-        }
-        List<Call> lateCalls = queue.listLateCalls(nowNanos);
+        List<Call> lateCalls = queue.listLateCalls(locator.getPrimary(), nowNanos);
         if (!lateCalls.isEmpty()) {
             failCalls(lateCalls, getOverloadFailure());
         }

@@ -11,16 +11,21 @@ final class RenewalTimeout {
     private static final long MIN_TIMEOUT_NANOS = SECOND_NANOS;
     private static final long MAX_TIMEOUT_NANOS = 10 * SECOND_NANOS;
     private static final int MAX_DOUBLING_COUNT = 2;
-    private static final int FINAL_DEADLINE_FACTOR = 3;
+    private static final int FINAL_TIMEOUT_FACTOR = 3;
 
     private long initialTimeoutNanos;
+
+    /** Below the renewal's own timeout, after which its replacement would start a new wait. */
+    private long finalTimeoutNanos;
 
     /** Timeouts since the last prompt answer. A new connection does not help against a node that is just slow. */
     private int doublingCount;
 
     /** {@code callTimeoutNanos} is the time that a new renewal has for all its attempts. */
     void recordStart(long callTimeoutNanos) {
-        initialTimeoutNanos = Math.min(Math.max(MIN_TIMEOUT_NANOS, callTimeoutNanos / 4), MAX_TIMEOUT_NANOS);
+        long timeoutNanos = Math.min(callTimeoutNanos / 4, MAX_TIMEOUT_NANOS);
+        initialTimeoutNanos = Math.max(MIN_TIMEOUT_NANOS, timeoutNanos);
+        finalTimeoutNanos = Math.max(MIN_TIMEOUT_NANOS, FINAL_TIMEOUT_FACTOR * timeoutNanos);
     }
 
     /** Applies during packet loss. */
@@ -30,7 +35,7 @@ final class RenewalTimeout {
 
     /** Without visible loss the node is probably busy, and reconnecting adds to its work; but a proxy may hide the loss. */
     long getFinalDeadlineNanos(Call renewal) {
-        return renewal.sentNanos + FINAL_DEADLINE_FACTOR * (initialTimeoutNanos << doublingCount);
+        return renewal.sentNanos + (finalTimeoutNanos << doublingCount);
     }
 
     void recordTimeout() {

@@ -28,6 +28,7 @@ final class SendWindow {
 
     private double size = MAX_SIZE;
     private long lastDecreaseNanos = -CONGESTION_PERIOD_NANOS;
+    private long lastRejectionNanos = -CONGESTION_PERIOD_NANOS;
 
     boolean hasCapacity(int inFlightCount) {
         return inFlightCount + 1 <= size;
@@ -44,6 +45,7 @@ final class SendWindow {
     }
 
     void recordRejection(int inFlightCount, long nowNanos) {
+        lastRejectionNanos = nowNanos;
         decreaseSize(Math.max(1, inFlightCount / 2), nowNanos);
     }
 
@@ -59,7 +61,9 @@ final class SendWindow {
             decreaseSize(Math.max(MIN_SIZE_AFTER_DELAY, inFlightCount / 2), nowNanos);
         }
         // Late answers do not grow the window, so one large frame would keep it small for as long as the node is slow.
-        size = Math.max(size, safeSize);
+        if (nowNanos - lastRejectionNanos >= CONGESTION_PERIOD_NANOS) {
+            size = Math.max(size, safeSize);
+        }
     }
 
     private void decreaseSize(int newSize, long nowNanos) {

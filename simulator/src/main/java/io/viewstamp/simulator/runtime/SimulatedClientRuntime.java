@@ -15,10 +15,14 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
     private final SimulatedNetwork network;
     private final SimulatedLoop loop;
 
+    /** The share of polls that report packet loss, independently of the network: a proxy hides loss, and NIO assumes it. */
+    private final int lossReportPercent;
+
     public SimulatedClientRuntime(SimulatedProcess process, SimulatedNetwork network) {
         this.process = process;
         this.network = network;
         loop = SimulatedLoop.createEventLoop(process);
+lossReportPercent = 50 * process.getRandom().nextInt(3);
     }
 
     @Override
@@ -76,6 +80,9 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
                 socket.flush();
             }
         }
+
+@Override
+public boolean pollPacketLoss() { return Randomness.drawPercent(process.getRandom(), lossReportPercent); }
 
         @Override
         public void close() {
