@@ -90,7 +90,8 @@ final class NamespaceSnapshot implements Snapshot {
         }
         int version = decoder.readFixed32();
         if (version != FORMAT_VERSION) {
-            throw new UnknownVersionException(version, FORMAT_VERSION);
+            throw new IOException(
+                    "snapshot version=" + version + " is unknown; this build reads version " + FORMAT_VERSION);
         }
         SnapshotHeader header = decoder.readMessage(SnapshotHeader.parser(), ExtensionRegistryLite.getEmptyRegistry());
         NamespaceState state = restoreHeader(header);

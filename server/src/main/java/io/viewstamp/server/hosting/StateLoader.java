@@ -2,10 +2,10 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.replication.Replica;
 import io.viewstamp.statemachine.GroupService;
-import io.viewstamp.statemachine.UnknownVersionException;
 import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -56,12 +56,18 @@ final class StateLoader {
         }
     }
 
-    /** Runs off the loop, and returns the next step. A later release's checkpoint stops the replica, and stays. */
+    /**
+     * Runs off the loop, and returns the next step. The checksum is valid, so undecodable content comes from a later
+     * release or a defect, which may affect every member. The replica then stops, and keeps its checkpoint and its log.
+     */
     private Runnable decodeCheckpoint(InputStream content) throws IOException {
         try {
             GroupService service = group.getState().loadService(content);
             return () -> startExecution(service);
-        } catch (UnknownVersionException e) {
+        } catch (UncheckedIOException e) {
+            // A read error, which fails the storage.
+            throw e;
+        } catch (IOException | RuntimeException e) {
             return () -> group.fail(e);
         }
     }

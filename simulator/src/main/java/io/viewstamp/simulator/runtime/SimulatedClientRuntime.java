@@ -22,7 +22,7 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
         this.process = process;
         this.network = network;
         loop = SimulatedLoop.createEventLoop(process);
-lossReportPercent = 50 * process.getRandom().nextInt(3);
+        lossReportPercent = 50 * process.getRandom().nextInt(3);
     }
 
     @Override
@@ -81,8 +81,10 @@ lossReportPercent = 50 * process.getRandom().nextInt(3);
             }
         }
 
-@Override
-public boolean pollPacketLoss() { return Randomness.drawPercent(process.getRandom(), lossReportPercent); }
+        @Override
+        public boolean pollPacketLoss() {
+            return Randomness.drawPercent(process.getRandom(), lossReportPercent);
+        }
 
         @Override
         public void close() {

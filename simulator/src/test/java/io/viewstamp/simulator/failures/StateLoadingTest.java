@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that have rejoined their group before their state is in memory. */
 class StateLoadingTest extends ScriptedFailureTest {
@@ -107,17 +109,18 @@ class StateLoadingTest extends ScriptedFailureTest {
         assertThat(member.getLoading()).isFalse();
     }
 
-    @Test
-    void checkpointsOfAnUnknownVersionAreKeptWithTheirLogs() {
+    @ParameterizedTest
+    @ValueSource(ints = {SNAPSHOT_MAGIC_OFFSET, SNAPSHOT_VERSION_OFFSET})
+    void undecodableCheckpointsWithValidChecksumsAreKeptWithTheirLogs(int offset) {
         startWithKeys(100_000, FAST_BYTES_PER_SECOND);
         List<ScriptedNode> nodes = Stream.concat(Stream.of(primary), backups.stream())
                 .map(cluster::getNode)
                 .toList();
 
-        // The second round restores the version, as the return to a later release would.
+        // The second round makes them decodable again, as another release would.
         for (int round = 0; round < 2; round++) {
             nodes.forEach(ScriptedNode::kill);
-            nodes.forEach(node -> node.flipSnapshotBit(SNAPSHOT_VERSION_OFFSET));
+            nodes.forEach(node -> node.flipSnapshotBit(offset));
             nodes.forEach(ScriptedNode::start);
             cluster.runForMillis(10_000);
         }
