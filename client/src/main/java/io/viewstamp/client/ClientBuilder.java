@@ -27,6 +27,7 @@ public final class ClientBuilder {
     private Duration timeout = Duration.ofSeconds(10);
     private double driftMarginFraction = 0.1;
     private int maxPendingCalls = 100_000;
+    private boolean standbyConnections = true;
     private long clusterId;
     private UnaryOperator<String> addressTranslator = UnaryOperator.identity();
     private BiConsumer<Channel, String> channelInitializer = (channel, address) -> {};
@@ -69,6 +70,15 @@ public final class ClientBuilder {
     /** Sets how many calls may be pending before new ones fail with {@link UnavailableException}. */
     public ClientBuilder maxPendingCalls(int maxPendingCalls) {
         this.maxPendingCalls = maxPendingCalls;
+        return this;
+    }
+
+    /**
+     * Sets whether the client keeps a connection to each namespace's next primary, which shortens a failover. On by
+     * default. Turn it off if the process is short of file descriptors.
+     */
+    public ClientBuilder standbyConnections(boolean enabled) {
+        this.standbyConnections = enabled;
         return this;
     }
 
@@ -145,6 +155,7 @@ public final class ClientBuilder {
                 timeout,
                 driftMarginFraction,
                 maxPendingCalls,
+                standbyConnections,
                 clusterId,
                 addressTranslator,
                 accessToken != null ? accessToken : () -> "");

@@ -200,6 +200,13 @@ class CongestionTest extends ScriptedTest {
     }
 
     @Test
+    void idleConnectionForgetsItsBatchInterval() {
+        raiseBatchIntervalAboveOneSecond();
+        loop.advanceMillis(11_000);
+        assertThat(countBatches(20)).isEqualTo(20);
+    }
+
+    @Test
     void callWaitsForABatchForAtMostAFifthOfItsTimeout() {
         raiseBatchIntervalAboveOneSecond();
         loop.advanceMillis(50);

@@ -17,6 +17,7 @@ public record ClientSettings(
         Duration timeout,
         double driftMarginFraction,
         int maxPendingCalls,
+        boolean standbyConnections,
         long clusterId,
         UnaryOperator<String> addressTranslator,
         Supplier<String> accessToken) {

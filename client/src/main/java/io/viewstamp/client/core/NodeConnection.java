@@ -50,7 +50,7 @@ final class NodeConnection {
     private boolean suspected;
     private boolean timedOut;
 
-    /** False for a connection that served only look-ups; such a connection is closed when idle. */
+    /** False for a connection that served only look-ups or as a standby; such a connection is closed when idle. */
     private boolean retained;
 
     /** True from a request until the next frame, also if that request times out meanwhile. */
@@ -58,6 +58,7 @@ final class NodeConnection {
 
     private int failureCount;
     private long reconnectNanos;
+    private long keepOpenUntilNanos;
     private long lastConnectNanos;
 
     /** The last frame received, or the first request after an idle period. */
@@ -117,6 +118,25 @@ final class NodeConnection {
         return lastFailure;
     }
 
+    /** True if the connection is down, and the last attempt to reopen it failed at once. */
+    boolean isRefusingConnections() {
+        return isInactive() && failureCount > 1 && !timedOut;
+    }
+
+    /** Connects or pings, and suspends the idle timeout for {@code durationNanos}. */
+    void keepOpen(long durationNanos, long nowNanos) {
+        keepOpenUntilNanos = nowNanos + durationNanos;
+        ensureConnected(nowNanos);
+        pingIfStandby(nowNanos);
+    }
+
+    /** The ping also tells the node that it may close the connection if it has too many. */
+    private void pingIfStandby(long nowNanos) {
+        if (ready && isIdle() && nowNanos < keepOpenUntilNanos) {
+            sendPing(nowNanos);
+        }
+    }
+
     void retain() {
         retained = true;
     }
@@ -168,7 +188,7 @@ final class NodeConnection {
             if (isDue(lastActivityNanos + PING_AFTER_NANOS, nowNanos)) {
                 sendPing(nowNanos);
             }
-        } else if (!retained && isDue(lastActivityNanos + IDLE_TIMEOUT_NANOS, nowNanos)) {
+        } else if (!retained && isDue(Math.max(keepOpenUntilNanos, lastActivityNanos + IDLE_TIMEOUT_NANOS), nowNanos)) {
             disconnect();
         }
     }
@@ -272,6 +292,7 @@ final class NodeConnection {
         try {
             if (!ready) {
                 completeHandshake(HelloReply.parseFrom(frame));
+                pingIfStandby(nowNanos);
                 return;
             }
             Response response = Response.parseFrom(frame);
@@ -318,7 +339,7 @@ final class NodeConnection {
     private void fail(FailureCode code, String reason, boolean afterTimeout) {
         LOG.debug("connection to {} failed: {}", address, reason);
         timedOut = afterTimeout;
-        if (afterTimeout) {
+        if (afterTimeout && retained) {
             pacer.recordStall(core.getNowNanos());
         }
         disconnect();

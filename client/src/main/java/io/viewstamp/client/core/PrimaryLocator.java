@@ -35,12 +35,17 @@ final class PrimaryLocator {
     private static final long LONG_SEARCH_NANOS = SECOND_NANOS;
 
     private static final long SILENT_RESOLVE_DELAY_NANOS = 4 * SECOND_NANOS;
+    private static final long OPEN_PROBE_ROUND_DELAY_NANOS = 250 * MILLISECOND_NANOS;
     private static final long PROBE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
+
+    /** A refused connection costs the client as much as the one to the next primary, which it would delay. */
+    private static final long REDIAL_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
 
     private final ClientCore core;
     private final NamespaceChannel channel;
     private final List<Probe> probes = new ArrayList<>(0);
     private final LookupBackoff lookupBackoff = new LookupBackoff();
+    private final StandbySchedule standbySchedule = new StandbySchedule();
     private @Nullable Route route;
     private @Nullable NodeConnection primary;
     private @Nullable ResolveCall resolveCall;
@@ -54,9 +59,11 @@ final class PrimaryLocator {
     private long searchStartNanos = NEVER;
     private boolean searchCausedBySilence;
     private long nextRoundNanos;
+    private long minNextRoundNanos;
     private int roundCount;
     private long nextResolveNanos;
     private long retryNanos;
+
     private int rejectionCount;
     private @Nullable String lastProblem;
 
@@ -140,6 +147,11 @@ final class PrimaryLocator {
             return null;
         }
         primary.retain();
+        long redialNanos = primary.getLastConnectNanos() + REDIAL_INTERVAL_NANOS;
+        if (primary.isRefusingConnections() && route.getMembersCount() > 1 && nowNanos < redialNanos) {
+            core.wakeAt(redialNanos);
+            return null;
+        }
         return primary.ensureConnected(nowNanos) ? primary : null;
     }
 
@@ -148,6 +160,11 @@ final class PrimaryLocator {
         long silenceNanos = nowNanos - Math.min(waitingSinceNanos, nowNanos);
         waitingSinceNanos = attemptsInFlight ? nowNanos : NEVER;
         rejectionCount = 0;
+        if (standbySchedule.tryStartCheck(nowNanos)
+                && primary != null
+                && core.getSettings().standbyConnections()) {
+            core.getConnection(getSuccessorAddress(primary)).keepOpen(StandbySchedule.KEEP_OPEN_NANOS, nowNanos);
+        }
         if (searchStartNanos == NEVER || searchCausedBySilence) {
             core.recordSilence(silenceNanos, nowNanos);
             if (primary != null) {
@@ -182,7 +199,9 @@ final class PrimaryLocator {
             probes.forEach(probe -> probe.sendIfConnected(nowNanos));
             return;
         }
-        probes.removeIf(probe -> probe.connection == connection);
+        if (probes.removeIf(probe -> probe.connection == connection)) {
+            onProbeEnded();
+        }
         if (connection == primary) {
             lastProblem = failure.getMessage();
             // A timeout only confirms the silence, so the search keeps its round delay.
@@ -273,6 +292,7 @@ final class PrimaryLocator {
         }
         installRoute(newRoute);
         lookupBackoff.reset();
+        standbySchedule.restart(core.getRandom(), nowNanos);
         endSearch();
         retryNanos = 0;
         rejectionCount = 0;
@@ -338,6 +358,11 @@ final class PrimaryLocator {
         }
     }
 
+    private void onProbeEnded() {
+        nextRoundNanos = minNextRoundNanos;
+        core.wakeAt(nextRoundNanos);
+    }
+
     private void runSearchRound(long nowNanos) {
         for (Probe probe : List.copyOf(probes)) {
             if (nowNanos - probe.createdNanos >= PROBE_TIMEOUT_NANOS) {
@@ -363,7 +388,9 @@ final class PrimaryLocator {
                 MAX_RETRY_DELAY_NANOS);
         // Nodes notice a broken connection within milliseconds, but silence only after their own timeout.
         long initialDelayNanos = searchCausedBySilence ? maxDelayNanos : INITIAL_RETRY_DELAY_NANOS;
-        nextRoundNanos = nowNanos + core.computeBackoffNanos(initialDelayNanos, roundCount++, maxDelayNanos);
+        minNextRoundNanos = nowNanos + core.computeBackoffNanos(initialDelayNanos, roundCount++, maxDelayNanos);
+        // Until a probe ends, a round has little to do.
+        nextRoundNanos = Math.max(minNextRoundNanos, probes.isEmpty() ? 0 : nowNanos + OPEN_PROBE_ROUND_DELAY_NANOS);
     }
 
     /** The member that was dialed longest ago comes first, so that each gets its turn under {@link LookupBackoff}. */
@@ -395,8 +422,13 @@ final class PrimaryLocator {
                 || nowNanos - searchStartNanos >= 3 * getSilenceTimeoutNanos(nowNanos)) {
             return addresses;
         }
-        String successor = addresses.get((addresses.indexOf(primary.getAddress()) + 1) % addresses.size());
+        String successor = getSuccessorAddress(primary);
         return core.getConnection(successor).isSuspected() ? addresses : List.of(successor);
+    }
+
+    private String getSuccessorAddress(NodeConnection member) {
+        List<String> addresses = listMemberAddresses();
+        return addresses.get((addresses.indexOf(member.getAddress()) + 1) % addresses.size());
     }
 
     /** A look-up usually costs a connection, so it waits longer if the cause may be congestion. */
@@ -460,6 +492,7 @@ final class PrimaryLocator {
         public void onResponse(Response response, long nowNanos) {
             cancel();
             probes.remove(this);
+            onProbeEnded();
             Route offered = response.hasFailure() ? response.getFailure().getRoute() : response.getRoute();
             if (response.getFailure().getCode() == FailureCode.NAMESPACE_NOT_FOUND) {
                 retireGroup();

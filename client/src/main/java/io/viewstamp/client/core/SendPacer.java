@@ -37,6 +37,9 @@ final class SendPacer {
      */
     private static final long BATCH_NANOS = 2 * MILLISECOND_NANOS;
 
+    /** Only answers reduce the penalty, so a former primary would still have it when it leads again. */
+    private static final long MAX_IDLE_NANOS = 10 * SECOND_NANOS;
+
     private final LossDetector lossDetector;
 
     private long penaltyNanos;
@@ -81,6 +84,9 @@ final class SendPacer {
     }
 
     void recordSend(long nowNanos) {
+        if (nowNanos - Math.max(lastAnswerNanos, lastStallEndNanos) > MAX_IDLE_NANOS) {
+            penaltyNanos = 0;
+        }
         if (nowNanos >= batchStartNanos + BATCH_NANOS) {
             batchStartNanos = nowNanos;
         }

@@ -53,6 +53,9 @@ final class ClientSession implements ChannelListener {
     private int controlWeight;
     private boolean closed;
 
+    /** The connection has carried more than pings and look-ups. */
+    private boolean hasCarriedCalls;
+
     /** {@code reportedClusterId} is the one in this node's HelloReply. */
     ClientSession(
             FramedChannel channel,
@@ -85,6 +88,7 @@ final class ClientSession implements ChannelListener {
             return;
         }
         context.observer().onRequestReceived(loop.getIndex(), request, length);
+        updateEvictability(request);
         int weight = AdmissionControl.getWeight(length);
         switch (request.getBodyCase()) {
             case PING ->
@@ -97,6 +101,14 @@ final class ClientSession implements ChannelListener {
                 send(Failures.createFailure(
                         requestId, FailureCode.INVALID_ARGUMENT, "the request has no body that this node knows"));
             default -> dispatchToGroup(request, weight);
+        }
+    }
+
+    /** A client pings a connection without calls only to keep it as a standby. */
+    private void updateEvictability(Request request) {
+        if (!hasCarriedCalls && !request.hasResolve() && !request.hasLocatePrimary()) {
+            hasCarriedCalls = !request.hasPing();
+            channel.setEvictable(request.hasPing());
         }
     }
 

@@ -40,6 +40,15 @@ public final class FramedChannel implements ConnectionHandler {
         this.listener = listener;
     }
 
+    /** Sets whether a loop at its connection limit may close this channel to admit another. */
+    public void setEvictable(boolean evictable) {
+        if (evictable && !closed) {
+            loop.getEvictableChannels().add(this);
+        } else {
+            loop.getEvictableChannels().remove(this);
+        }
+    }
+
     public void send(MessageLite message) {
         int length = message.getSerializedSize();
         byte[] buffer = loop.getScratch(length);
@@ -73,7 +82,7 @@ public final class FramedChannel implements ConnectionHandler {
     void close() {
         if (!closed) {
             closed = true;
-            loop.getChannels().remove(this);
+            unregister();
             if (connection != null) {
                 connection.close();
             }
@@ -101,7 +110,7 @@ public final class FramedChannel implements ConnectionHandler {
 
     /** Nothing may have been sent in this iteration. */
     void moveTo(Loop target, Runnable onMoved) {
-        loop.getChannels().remove(this);
+        unregister();
         getConnection().moveTo(target.getEventLoop(), () -> {
             loop = target;
             register(onMoved);
@@ -116,6 +125,11 @@ public final class FramedChannel implements ConnectionHandler {
             loop.getChannels().add(this);
             loop.runGuarded(onRegistered);
         }
+    }
+
+    private void unregister() {
+        loop.getChannels().remove(this);
+        setEvictable(false);
     }
 
     private ChannelListener getListener() {
@@ -179,7 +193,7 @@ public final class FramedChannel implements ConnectionHandler {
     public void onClosed(CloseCause cause, String detail) {
         if (!closed) {
             closed = true;
-            loop.getChannels().remove(this);
+            unregister();
             loop.runGuarded(() -> getListener().onClosed(cause, detail));
         }
     }

@@ -80,7 +80,7 @@ final class InboundHandshake implements ChannelListener {
         if (mismatch != null) {
             logRefusal(mismatch, mismatch);
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
-        } else if (!hello.hasPeer() && channel.getLoop().getChannels().size() > getMaxConnectionsPerLoop()) {
+        } else if (!hello.hasPeer() && !tryAdmitClient()) {
             refuse(reply, FailureCode.OVERLOADED, "node " + reply.getNodeName() + " has too many connections");
         } else if (!hello.hasPeer()) {
             channel.send(reply);
@@ -108,9 +108,19 @@ final class InboundHandshake implements ChannelListener {
         }
     }
 
-    private int getMaxConnectionsPerLoop() {
-        return transport.getSettings().maxConnections()
+    /** At the connection limit, closes an evictable channel if there is one. */
+    private boolean tryAdmitClient() {
+        Loop loop = channel.getLoop();
+        int maxChannelCount = transport.getSettings().maxConnections()
                 / transport.getReplicaLoops().size();
+        if (loop.getChannels().size() <= maxChannelCount) {
+            return true;
+        }
+        if (loop.getEvictableChannels().isEmpty()) {
+            return false;
+        }
+        loop.getEvictableChannels().getFirst().closeAndNotify("evicted at the connection limit");
+        return true;
     }
 
     private static @Nullable String findMismatch(Hello hello, HelloReply reply) {

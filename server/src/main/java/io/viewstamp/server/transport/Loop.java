@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +29,7 @@ public final class Loop implements Executor {
     private final Consumer<Throwable> errorHandler;
     private final RandomGenerator random;
     private final Set<FramedChannel> channels = new LinkedHashSet<>();
+    private final SequencedSet<FramedChannel> evictableChannels = new LinkedHashSet<>();
     private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
     private final ArrayDeque<FramedChannel> unflushedChannels = new ArrayDeque<>();
     private final Outbox[] outboxes;
@@ -164,6 +166,10 @@ public final class Loop implements Executor {
             scratch = new byte[Math.min(2 * minBytes, MAX_SCRATCH_BYTES)];
         }
         return scratch;
+    }
+
+    SequencedSet<FramedChannel> getEvictableChannels() {
+        return evictableChannels;
     }
 
     Set<FramedChannel> getChannels() {

@@ -1,0 +1,89 @@
+package io.viewstamp.client;
+
+import static io.viewstamp.client.ScriptedCluster.getValue;
+import static io.viewstamp.protocol.Request.BodyCase.RANGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The connections that a client opens before and during a failover. */
+class StandbyConnectionTest extends ScriptedTest {
+    private void readEverySecond(Namespace target, ScriptedCluster.Node primary, int readCount) {
+        for (int index = 0; index < readCount; index++) {
+            CompletableFuture<?> read = target.getAsync("key");
+            primary.take(RANGE).respond(createRange(1, false));
+            getValue(read);
+            loop.advanceMillis(1000);
+        }
+    }
+
+    private void failOverAndRead() {
+        failOverToB();
+        for (int index = 0; index < 3; index++) {
+            CompletableFuture<?> read = namespace.getAsync("key");
+            b.take(RANGE).respond(createRange(1, false));
+            getValue(read);
+            loop.advanceMillis(50);
+        }
+    }
+
+    @Test
+    void failoverUsesTheStandbyConnectionAndTheNextOneFollowsLater() {
+        readEverySecond(namespace, a, 26);
+        int connectCount = b.connectCount;
+        readEverySecond(namespace, a, 200);
+        failOverAndRead();
+        readEverySecond(namespace, b, 4);
+
+        assertThat(b.connectCount).isEqualTo(connectCount);
+        assertThat(c.links).isEmpty();
+
+        readEverySecond(namespace, b, 23);
+        assertThat(c.links).hasSize(1);
+    }
+
+    @Test
+    void unusedNamespaceClosesItsStandbyConnection() {
+        readEverySecond(namespace, a, 26);
+        assertThat(b.links).hasSize(1);
+        loop.advanceMillis(100_000);
+        assertThat(b.links).isEmpty();
+    }
+
+    @Test
+    void standbyConnectionsCanBeTurnedOff() {
+        Namespace plain =
+                cluster.createBuilder().standbyConnections(false).build().getNamespace("default");
+        readEverySecond(plain, a, 26);
+        assertThat(b.links).isEmpty();
+    }
+
+    @Test
+    void silentStandbyConnectionIsClosedAndDelaysNoLaterCall() {
+        readEverySecond(namespace, a, 26);
+        b.silent = true;
+        readEverySecond(namespace, a, 50);
+        assertThat(b.links).isEmpty();
+        readEverySecond(namespace, a, 150);
+
+        b.silent = false;
+        readEverySecond(namespace, a, 4);
+        failOverAndRead();
+    }
+
+    @Test
+    void primaryThatRefusesConnectionsIsDialedTwiceASecond() {
+        readEverySecond(namespace, a, 1);
+        int connectCount = a.connectCount;
+        a.kill();
+        CompletableFuture<?> read = namespace.getAsync("key");
+        loop.advanceMillis(450);
+        assertThat(a.connectCount).isEqualTo(connectCount + 1);
+
+        a.killed = false;
+        loop.advanceMillis(100);
+        a.take(RANGE).respond(createRange(1, false));
+        getValue(read);
+    }
+}
