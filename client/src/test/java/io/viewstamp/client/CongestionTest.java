@@ -83,8 +83,10 @@ class CongestionTest extends ScriptedTest {
 
         readWithDelay(800);
         readWithDelay(800);
+        assertThat(countBatches(10)).isBetween(1, 5);
 
-        assertThat(countBatches(20)).isBetween(2, 5);
+        countBatches(5);
+        assertThat(countBatches(20)).isEqualTo(20);
     }
 
     @ParameterizedTest

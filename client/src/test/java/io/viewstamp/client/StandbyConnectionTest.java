@@ -1,5 +1,6 @@
 package io.viewstamp.client;
 
+import static io.viewstamp.client.ScriptedCluster.createRoute;
 import static io.viewstamp.client.ScriptedCluster.getValue;
 import static io.viewstamp.protocol.Request.BodyCase.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,11 +66,39 @@ class StandbyConnectionTest extends ScriptedTest {
         b.silent = true;
         readEverySecond(namespace, a, 50);
         assertThat(b.links).isEmpty();
-        readEverySecond(namespace, a, 150);
+        int connectCount = b.connectCount;
+        for (int index = 0; index < 200 && b.connectCount < connectCount + 3; index++) {
+            readEverySecond(namespace, a, 1);
+        }
+        // Lets the handshake time out.
+        readEverySecond(namespace, a, 4);
 
         b.silent = false;
-        readEverySecond(namespace, a, 4);
         failOverAndRead();
+    }
+
+    @Test
+    void successorThatHasClosedItsStandbyConnectionIsStillAskedAlone() {
+        readEverySecond(namespace, a, 26);
+        b.dropConnections();
+        int connectCount = c.connectCount;
+        loop.advanceMillis(1000);
+        failOverAndRead();
+        assertThat(c.connectCount).isEqualTo(connectCount);
+    }
+
+    @Test
+    void searchContinuesAtOnceIfTheSuccessorFailsWhileItHoldsAProbe() {
+        readEverySecond(namespace, a, 26);
+        b.holdsProbes = true;
+        a.kill();
+        CompletableFuture<?> read = namespace.getAsync("key");
+        loop.advanceMillis(20);
+        cluster.route = createRoute(1, 2);
+        b.kill();
+
+        c.take(RANGE).respond(createRange(1, false));
+        getValue(read);
     }
 
     @Test

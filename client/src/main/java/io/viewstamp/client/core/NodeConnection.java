@@ -342,8 +342,9 @@ final class NodeConnection {
         if (afterTimeout && retained) {
             pacer.recordStall(core.getNowNanos());
         }
+        // A node that has closed an unused connection may be back long before the next frame would clear the suspicion.
+        suspected |= retained || !ready || !isIdle();
         disconnect();
-        suspected = true;
         lastFailure = Failures.create(code, "node " + address + ": " + reason);
         reconnectNanos = core.getNowNanos()
                 + core.computeBackoffNanos(INITIAL_RECONNECT_DELAY_NANOS, failureCount++, MAX_RECONNECT_DELAY_NANOS);

@@ -59,11 +59,13 @@ final class PrimaryLocator {
     private long searchStartNanos = NEVER;
     private boolean searchCausedBySilence;
     private long nextRoundNanos;
+
+    /** Replaces {@link #nextRoundNanos} when a probe ends. */
     private long minNextRoundNanos;
+
     private int roundCount;
     private long nextResolveNanos;
     private long retryNanos;
-
     private int rejectionCount;
     private @Nullable String lastProblem;
 
@@ -162,7 +164,8 @@ final class PrimaryLocator {
         rejectionCount = 0;
         if (standbySchedule.tryStartCheck(nowNanos)
                 && primary != null
-                && core.getSettings().standbyConnections()) {
+                && core.getSettings().standbyConnections()
+                && listMemberAddresses().size() > 1) {
             core.getConnection(getSuccessorAddress(primary)).keepOpen(StandbySchedule.KEEP_OPEN_NANOS, nowNanos);
         }
         if (searchStartNanos == NEVER || searchCausedBySilence) {

@@ -15,7 +15,7 @@ final class RenewalTimeout {
 
     private long initialTimeoutNanos;
 
-    /** Below the renewal's own timeout, after which its replacement would start a new wait. */
+    /** Once doubled, it exceeds the renewal's own timeout, and only visible loss causes another reconnection. */
     private long finalTimeoutNanos;
 
     /** Timeouts since the last prompt answer. A new connection does not help against a node that is just slow. */

@@ -31,6 +31,9 @@ final class SendPacer {
 
     private static final int UNQUEUED_DECAY_DIVISOR = 6;
 
+    /** Batches hide the congestion of a network, but a node that answers promptly has no backlog. */
+    private static final int LOSSLESS_DECAY_DIVISOR = 2;
+
     /**
      * A call that starts this soon after a batch or an answer is sent at once. So callers that wait for each answer,
      * and busy connections, are never delayed; they limit themselves, or a window limits them.
@@ -43,6 +46,10 @@ final class SendPacer {
     private final LossDetector lossDetector;
 
     private long penaltyNanos;
+
+    /** No stall since the interval was last 0 coincided with packet loss. */
+    private boolean lossless;
+
     private long batchStartNanos;
 
     /** The start of the last batch that was due. An earlier send, such as a renewal, must not postpone the next. */
@@ -106,11 +113,12 @@ final class SendPacer {
             recordStall(nowNanos);
         } else if (!late && nowNanos >= nextDecayNanos) {
             int divisor = silenceNanos <= UNQUEUED_ANSWER_NANOS ? UNQUEUED_DECAY_DIVISOR : DECAY_DIVISOR;
-            setPenalty(penaltyNanos - penaltyNanos / divisor, nowNanos);
+            setPenalty(penaltyNanos - penaltyNanos / (lossless ? LOSSLESS_DECAY_DIVISOR : divisor), nowNanos);
         }
     }
 
     void recordStall(long nowNanos) {
+        lossless = (lossless || getIntervalNanos() == 0) && !lossDetector.hasRecentLoss(nowNanos);
         lastStallEndNanos = nowNanos;
         setPenalty(2 * penaltyNanos + STALL_PENALTY_NANOS, nowNanos);
     }

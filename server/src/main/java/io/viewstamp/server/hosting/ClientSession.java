@@ -104,10 +104,10 @@ final class ClientSession implements ChannelListener {
         }
     }
 
-    /** A client pings a connection without calls only to keep it as a standby. */
+    /** A connection without calls counts as a standby while its last request is a ping. */
     private void updateEvictability(Request request) {
-        if (!hasCarriedCalls && !request.hasResolve() && !request.hasLocatePrimary()) {
-            hasCarriedCalls = !request.hasPing();
+        if (!hasCarriedCalls) {
+            hasCarriedCalls = !(request.hasPing() || request.hasResolve() || request.hasLocatePrimary());
             channel.setEvictable(request.hasPing());
         }
     }

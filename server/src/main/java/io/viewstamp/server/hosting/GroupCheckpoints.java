@@ -146,7 +146,7 @@ final class GroupCheckpoints implements Checkpoints {
         boolean deferred = group.hasLostState() && !immediateLoadingRequired;
         CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
             if (deferred) {
-                return () -> group.getState().deferLoading(opNumber);
+                return () -> group.getState().deferLoading(opNumber, true);
             }
             GroupService service = group.getState().loadService(content);
             return () -> group.getState().setService(service);

@@ -111,13 +111,13 @@ final class HostedGroup implements ReplicaHost {
 
     /** Starts the first replica of this group on a node that has lost its state. */
     void startRecovering(Configuration configuration) {
-        state.deferLoading(0);
+        state.deferLoading(0, false);
         launchReplica(host -> ViewstampedReplica.startRecovering(host, configuration));
     }
 
     void restart(StoredReplica stored) {
         log.setStoredState(stored);
-        state.deferLoading(stored.checkpointOpNumber());
+        state.deferLoading(stored.checkpointOpNumber(), false);
         launchReplica(host -> ViewstampedReplica.restart(host, stored));
     }
 

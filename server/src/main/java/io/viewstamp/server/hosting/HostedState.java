@@ -55,8 +55,8 @@ final class HostedState implements ServiceContext {
     }
 
     /** Replaces the state with that of a stored checkpoint, or the initial one for 0, which is loaded later. */
-    void deferLoading(long checkpointOpNumber) {
-        replaceState(null, new StateLoader(group, checkpointOpNumber));
+    void deferLoading(long checkpointOpNumber, boolean downloaded) {
+        replaceState(null, new StateLoader(group, checkpointOpNumber, downloaded));
     }
 
     void clear() {

@@ -22,15 +22,20 @@ final class StateLoader {
 
     private final HostedGroup group;
     private final long createdNanos;
+    private final boolean downloaded;
     private long executedOpNumber;
     private boolean started;
 
     /** What was committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
     private long committedBytes;
 
-    /** @param checkpointOpNumber 0 for the initial state */
-    StateLoader(HostedGroup group, long checkpointOpNumber) {
+    /**
+     * @param checkpointOpNumber 0 for the initial state
+     * @param downloaded the checkpoint has just come from another member
+     */
+    StateLoader(HostedGroup group, long checkpointOpNumber, boolean downloaded) {
         this.group = group;
+        this.downloaded = downloaded;
         this.createdNanos = group.getNanoTime();
         this.executedOpNumber = checkpointOpNumber;
     }
@@ -58,7 +63,8 @@ final class StateLoader {
 
     /**
      * Runs off the loop, and returns the next step. The checksum is valid, so undecodable content comes from a later
-     * release or a defect, which may affect every member. The replica then stops, and keeps its checkpoint and its log.
+     * release or a defect, which may affect every member. The replica then fails, and keeps its checkpoint and its log
+     * unless it has just downloaded them.
      */
     private Runnable decodeCheckpoint(InputStream content) throws IOException {
         try {
@@ -68,6 +74,9 @@ final class StateLoader {
             // A read error, which fails the storage.
             throw e;
         } catch (IOException | RuntimeException e) {
+            if (downloaded) {
+                throw e;
+            }
             return () -> group.fail(e);
         }
     }

@@ -138,8 +138,11 @@ public final class ScriptedNode {
         });
     }
 
+/** From now on, a replica that fails to load a checkpoint does not fail the test. */
+public void expectInvalidCheckpoint() { checkpointDamaged = true; }
+
     private void editCheckpoints(Consumer<byte[]> editor) {
-        checkpointDamaged = true;
+        expectInvalidCheckpoint();
         disk.listFiles().stream()
                 .filter(name -> name.startsWith("checkpoint-"))
                 .forEach(name -> disk.editFile(name, editor));

@@ -131,6 +131,21 @@ class StateLoadingTest extends ScriptedFailureTest {
     }
 
     @Test
+    void wipedReplicaDownloadsAgainAfterAnUndecodableCheckpoint() {
+        startWithKeys(100_000, FAST_BYTES_PER_SECOND);
+        ScriptedNode node = cluster.getNode(backups.getFirst());
+        cluster.getNode(primary).flipSnapshotBit(SNAPSHOT_MAGIC_OFFSET);
+
+        node.expectInvalidCheckpoint();
+        node.restartEmpty();
+        cluster.runForMillis(2_000);
+
+        assertThat(node.countEvents(ProtocolEvent.CHECKPOINT_INSTALLED)).isOne();
+        cluster.getNode(primary).flipSnapshotBit(SNAPSHOT_MAGIC_OFFSET);
+        assertKeysOn(backups.getFirst());
+    }
+
+    @Test
     void undecodableCheckpointOfAnotherMemberDoesNotReplaceARebootedReplicasState() {
         startWithKeys(100_000, FAST_BYTES_PER_SECOND);
         ScriptedNode node = cluster.getNode(backups.getFirst());
