@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeSecurity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
     private static final long CHECK_INTERVAL_MILLIS = 500;
-    private static final int MAX_QUEUED_HANDSHAKE_COUNT = 4096;
     private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
 
     private final ReloadableFiles<NodeCredentials> credentials;
@@ -37,9 +36,7 @@ public final class NodeSecurity implements AutoCloseable {
     private final ClientTls clientTls;
     private final Set<TlsAuthenticator> connections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService checkExecutor;
-
-    /** Keeps signatures off the event loops, where a burst of new clients would delay replication. */
-    private final ExecutorService handshakeExecutor;
+private final HandshakeScheduler handshakeScheduler;
 
     private volatile Verifier verifier;
 
@@ -59,14 +56,7 @@ public final class NodeSecurity implements AutoCloseable {
         verifier = new Verifier(credentials.getValue().trustManager(), policy.getValue());
         checkExecutor =
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(nodeName + "-access", true));
-        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-        handshakeExecutor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_HANDSHAKE_COUNT),
-                new DefaultThreadFactory(nodeName + "-handshake", true));
+handshakeScheduler = new HandshakeScheduler(nodeName + "-handshake");
     }
 
     /**
@@ -114,7 +104,7 @@ public final class NodeSecurity implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private Authenticator secureChannel(Channel channel, SslContext context) {
-        SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
+        SslHandler handler = context.newHandler(channel.alloc(), handshakeScheduler.createExecutor(channel));
         TlsAuthenticator authenticator = new TlsAuthenticator(channel, handler, () -> verifier);
         channel.pipeline().addLast(handler);
         connections.add(authenticator);
@@ -156,6 +146,6 @@ public final class NodeSecurity implements AutoCloseable {
     @Override
     public void close() {
         checkExecutor.shutdown();
-        handshakeExecutor.shutdown();
+        handshakeScheduler.close();
     }
 }
