@@ -88,7 +88,7 @@ class StandbyConnectionTest extends ScriptedTest {
     }
 
     @Test
-    void searchContinuesAtOnceIfTheSuccessorFailsWhileItHoldsAProbe() {
+    void searchWidensInTheNextRoundIfTheSuccessorFailsWhileItHoldsAProbe() {
         readEverySecond(namespace, a, 26);
         b.holdsProbes = true;
         a.kill();
@@ -96,6 +96,7 @@ class StandbyConnectionTest extends ScriptedTest {
         loop.advanceMillis(20);
         cluster.route = createRoute(1, 2);
         b.kill();
+        loop.advanceMillis(60);
 
         c.take(RANGE).respond(createRange(1, false));
         getValue(read);

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  */
 public final class ClientTls {
     static final String PROTOCOL = "TLSv1.3";
-private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeScheduler("viewstamp-client-handshake");
+    private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeScheduler("viewstamp-client-handshake");
 
     private final Supplier<SslContext> currentContext;
 
@@ -57,6 +57,7 @@ private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeSched
 
     /** Adds TLS to a new channel. Nothing is sent on it before the other end has proved to be a node. */
     public void secureChannel(Channel channel) {
-        channel.pipeline().addLast(currentContext.get().newHandler(channel.alloc(), HANDSHAKE_SCHEDULER.createExecutor(channel)));
+        channel.pipeline()
+                .addLast(currentContext.get().newHandler(channel.alloc(), HANDSHAKE_SCHEDULER.createExecutor(channel)));
     }
 }

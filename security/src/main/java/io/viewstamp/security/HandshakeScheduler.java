@@ -1,9 +1,6 @@
 package io.viewstamp.security;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.concurrent.Executor;
@@ -12,6 +9,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the cryptography of TLS handshakes off the event loops, where a burst of connections would delay all others.
@@ -27,7 +26,9 @@ final class HandshakeScheduler implements AutoCloseable {
     private final AtomicLong taskCount = new AtomicLong();
 
     private record Task(Runnable action, boolean continuation, long sequence) implements Runnable, Comparable<Task> {
-        private static final Comparator<Task> ORDER = Comparator.comparing(Task::continuation).thenComparingLong(Task::sequence).reversed();
+        private static final Comparator<Task> ORDER = Comparator.comparing(Task::continuation)
+                .thenComparingLong(Task::sequence)
+                .reversed();
 
         @Override
         public void run() {
@@ -45,8 +46,13 @@ final class HandshakeScheduler implements AutoCloseable {
     }
 
     HandshakeScheduler(String threadName, int threadCount) {
-        threads = new ThreadPoolExecutor(threadCount, threadCount, IDLE_THREAD_TIMEOUT_SECONDS, TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(), new DefaultThreadFactory(threadName, true));
+        threads = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_THREAD_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new PriorityBlockingQueue<>(),
+                new DefaultThreadFactory(threadName, true));
         threads.allowCoreThreadTimeOut(true);
     }
 
@@ -62,7 +68,13 @@ final class HandshakeScheduler implements AutoCloseable {
             }
         });
         return action -> {
-            Task task = new Task(() -> { queuedTask.set(null); action.run(); }, started.getAndSet(true), taskCount.incrementAndGet());
+            Task task = new Task(
+                    () -> {
+                        queuedTask.set(null);
+                        action.run();
+                    },
+                    started.getAndSet(true),
+                    taskCount.incrementAndGet());
             queuedTask.set(task);
             threads.execute(task);
         };

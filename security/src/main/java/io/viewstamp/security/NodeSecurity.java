@@ -11,12 +11,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -36,7 +33,7 @@ public final class NodeSecurity implements AutoCloseable {
     private final ClientTls clientTls;
     private final Set<TlsAuthenticator> connections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService checkExecutor;
-private final HandshakeScheduler handshakeScheduler;
+    private final HandshakeScheduler handshakeScheduler;
 
     private volatile Verifier verifier;
 
@@ -56,7 +53,7 @@ private final HandshakeScheduler handshakeScheduler;
         verifier = new Verifier(credentials.getValue().trustManager(), policy.getValue());
         checkExecutor =
                 Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(nodeName + "-access", true));
-handshakeScheduler = new HandshakeScheduler(nodeName + "-handshake");
+        handshakeScheduler = new HandshakeScheduler(nodeName + "-handshake");
     }
 
     /**

@@ -35,7 +35,6 @@ final class PrimaryLocator {
     private static final long LONG_SEARCH_NANOS = SECOND_NANOS;
 
     private static final long SILENT_RESOLVE_DELAY_NANOS = 4 * SECOND_NANOS;
-    private static final long OPEN_PROBE_ROUND_DELAY_NANOS = 250 * MILLISECOND_NANOS;
     private static final long PROBE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
 
     /** A refused connection costs the client as much as the one to the next primary, which it would delay. */
@@ -59,10 +58,6 @@ final class PrimaryLocator {
     private long searchStartNanos = NEVER;
     private boolean searchCausedBySilence;
     private long nextRoundNanos;
-
-    /** Replaces {@link #nextRoundNanos} when a probe ends. */
-    private long minNextRoundNanos;
-
     private int roundCount;
     private long nextResolveNanos;
     private long retryNanos;
@@ -202,9 +197,7 @@ final class PrimaryLocator {
             probes.forEach(probe -> probe.sendIfConnected(nowNanos));
             return;
         }
-        if (probes.removeIf(probe -> probe.connection == connection)) {
-            onProbeEnded();
-        }
+        probes.removeIf(probe -> probe.connection == connection);
         if (connection == primary) {
             lastProblem = failure.getMessage();
             // A timeout only confirms the silence, so the search keeps its round delay.
@@ -361,11 +354,6 @@ final class PrimaryLocator {
         }
     }
 
-    private void onProbeEnded() {
-        nextRoundNanos = minNextRoundNanos;
-        core.wakeAt(nextRoundNanos);
-    }
-
     private void runSearchRound(long nowNanos) {
         for (Probe probe : List.copyOf(probes)) {
             if (nowNanos - probe.createdNanos >= PROBE_TIMEOUT_NANOS) {
@@ -391,9 +379,7 @@ final class PrimaryLocator {
                 MAX_RETRY_DELAY_NANOS);
         // Nodes notice a broken connection within milliseconds, but silence only after their own timeout.
         long initialDelayNanos = searchCausedBySilence ? maxDelayNanos : INITIAL_RETRY_DELAY_NANOS;
-        minNextRoundNanos = nowNanos + core.computeBackoffNanos(initialDelayNanos, roundCount++, maxDelayNanos);
-        // Until a probe ends, a round has little to do.
-        nextRoundNanos = Math.max(minNextRoundNanos, probes.isEmpty() ? 0 : nowNanos + OPEN_PROBE_ROUND_DELAY_NANOS);
+        nextRoundNanos = nowNanos + core.computeBackoffNanos(initialDelayNanos, roundCount++, maxDelayNanos);
     }
 
     /** The member that was dialed longest ago comes first, so that each gets its turn under {@link LookupBackoff}. */
@@ -495,7 +481,6 @@ final class PrimaryLocator {
         public void onResponse(Response response, long nowNanos) {
             cancel();
             probes.remove(this);
-            onProbeEnded();
             Route offered = response.hasFailure() ? response.getFailure().getRoute() : response.getRoute();
             if (response.getFailure().getCode() == FailureCode.NAMESPACE_NOT_FOUND) {
                 retireGroup();

@@ -138,8 +138,10 @@ public final class ScriptedNode {
         });
     }
 
-/** From now on, a replica that fails to load a checkpoint does not fail the test. */
-public void expectInvalidCheckpoint() { checkpointDamaged = true; }
+    /** From now on, a replica that fails to load a checkpoint does not fail the test. */
+    public void expectInvalidCheckpoint() {
+        checkpointDamaged = true;
+    }
 
     private void editCheckpoints(Consumer<byte[]> editor) {
         expectInvalidCheckpoint();
