@@ -88,12 +88,15 @@ class RotationTest {
                 waitForLogLines(cluster, "Reloaded", 2);
                 waitForWrites(workers);
 
-                try (RawConnection old = RawConnection.connect(
-                        cluster.getEndpoints().getFirst(), FixedKeyManager.createContext(oldFiles))) {
-                    assertThat(old.sendHello(Hello.newBuilder()).hasFailure()).isFalse();
+                // Without these, the other nodes may close all old connections of the node that reloads last.
+                try (RawConnection first = openConnection(cluster, 0, oldFiles);
+                        RawConnection second = openConnection(cluster, 1, oldFiles);
+                        RawConnection third = openConnection(cluster, 2, oldFiles)) {
                     Files.copy(newFiles.caFile(), caFile, REPLACE_EXISTING);
                     waitForLogLines(cluster, "CA file does not validate", 1);
-                    assertThatThrownBy(old::readFrame).isInstanceOf(IOException.class);
+                    for (RawConnection old : List.of(first, second, third)) {
+                        assertThatThrownBy(old::readFrame).isInstanceOf(IOException.class);
+                    }
                 }
                 // A session that had stopped renewing would have expired by now.
                 long endNanos = System.nanoTime() + SESSION_TTL.toNanos();
@@ -150,6 +153,13 @@ class RotationTest {
                 worker.get();
             }
         }
+    }
+
+    private static RawConnection openConnection(LocalCluster cluster, int nodeIndex, TlsFiles files) throws Exception {
+        RawConnection connection =
+                RawConnection.connect(cluster.getEndpoints().get(nodeIndex), FixedKeyManager.createContext(files));
+        assertThat(connection.sendHello(Hello.newBuilder()).hasFailure()).isFalse();
+        return connection;
     }
 
     private static void copyCredential(TlsFiles source, TlsFiles target) throws IOException {
