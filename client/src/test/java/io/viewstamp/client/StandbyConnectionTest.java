@@ -70,6 +70,7 @@ class StandbyConnectionTest extends ScriptedTest {
         for (int index = 0; index < 200 && b.connectCount < connectCount + 3; index++) {
             readEverySecond(namespace, a, 1);
         }
+        assertThat(b.connectCount).isEqualTo(connectCount + 3);
         // Lets the handshake time out.
         readEverySecond(namespace, a, 4);
 

@@ -57,7 +57,6 @@ public final class ClientTls {
 
     /** Adds TLS to a new channel. Nothing is sent on it before the other end has proved to be a node. */
     public void secureChannel(Channel channel) {
-        channel.pipeline()
-                .addLast(currentContext.get().newHandler(channel.alloc(), HANDSHAKE_SCHEDULER.createExecutor(channel)));
+        HANDSHAKE_SCHEDULER.addTlsHandler(channel, currentContext.get(), false);
     }
 }

@@ -1,87 +1,129 @@
 package io.viewstamp.security;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the cryptography of TLS handshakes off the event loops, where a burst of connections would delay all others.
  *
- * <p>In first-in, first-out order, a backlog longer than the handshake timeout lets every handshake start and none
- * finish, and the retries sustain that backlog. So started handshakes come first, then the newest ones, and those of
- * closed channels are dropped. The queue holds at most one task per open channel. See journal/security.md.
+ * <p>In arrival order, a backlog longer than the handshake timeout lets every handshake start and none finish, and the
+ * retries sustain that backlog. So started handshakes come first, a long backlog is served from its newest end, and the
+ * tasks of closed channels are dropped. An open channel has at most one task. See journal/security.md.
  */
-final class HandshakeScheduler implements AutoCloseable {
+final class HandshakeScheduler {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
 
-    private final ThreadPoolExecutor threads;
-    private final AtomicLong taskCount = new AtomicLong();
+    /** A third of the Java client's handshake timeout. */
+    private static final long MAX_IN_ORDER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Task(Runnable action, boolean continuation, long sequence) implements Runnable, Comparable<Task> {
-        private static final Comparator<Task> ORDER = Comparator.comparing(Task::continuation)
-                .thenComparingLong(Task::sequence)
-                .reversed();
+    private record Task(Runnable action, long queuedNanos) {}
 
-        @Override
-        public void run() {
-            action.run();
-        }
+    private final Executor threads;
+    private final LongSupplier nanoClock;
 
-        @Override
-        public int compareTo(Task other) {
-            return ORDER.compare(this, other);
-        }
-    }
+    // By sequence number.
+    private final TreeMap<Long, Task> firstTasks = new TreeMap<>();
+    private final TreeMap<Long, Task> priorityTasks = new TreeMap<>();
 
+    private long lastSequence;
+
+    /** Uses daemon threads, which end when idle. */
     HandshakeScheduler(String threadName) {
-        this(threadName, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+        this(createThreadPool(threadName), System::nanoTime);
     }
 
-    HandshakeScheduler(String threadName, int threadCount) {
-        threads = new ThreadPoolExecutor(
+    HandshakeScheduler(Executor threads, LongSupplier nanoClock) {
+        this.threads = threads;
+        this.nanoClock = nanoClock;
+    }
+
+    /** Each submission runs all tasks, so one that finds the pool's queue full is redundant. */
+    private static Executor createThreadPool(String threadName) {
+        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(),
-                new DefaultThreadFactory(threadName, true));
-        threads.allowCoreThreadTimeOut(true);
+                new ArrayBlockingQueue<>(threadCount),
+                new DefaultThreadFactory(threadName, true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
-    /** Returns the executor for the delegated tasks of {@code channel}'s TLS engine. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The listener methods return their own future.
-    Executor createExecutor(Channel channel) {
-        AtomicBoolean started = new AtomicBoolean();
-        AtomicReference<@Nullable Task> queuedTask = new AtomicReference<>();
-        channel.closeFuture().addListener(future -> {
-            Task task = queuedTask.getAndSet(null);
-            if (task != null) {
-                threads.remove(task);
+    /** Appends a TLS handler to {@code channel}. With {@code prioritized}, its handshake counts as started at once. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Both calls return a future that the caller already has.
+    SslHandler addTlsHandler(Channel channel, SslContext tlsContext, boolean prioritized) {
+        ChannelExecutor executor = new ChannelExecutor(prioritized);
+        SslHandler handler = new SslHandler(tlsContext.newEngine(channel.alloc()), executor) {
+            @Override
+            public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
+                // The superclass would keep the channel open until the task has run.
+                if (executor.cancelTask()) {
+                    context.close(promise);
+                } else {
+                    super.close(context, promise);
+                }
             }
-        });
-        return action -> {
-            Task task = new Task(
-                    () -> {
-                        queuedTask.set(null);
-                        action.run();
-                    },
-                    started.getAndSet(true),
-                    taskCount.incrementAndGet());
-            queuedTask.set(task);
-            threads.execute(task);
         };
+        channel.closeFuture().addListener(future -> executor.cancelTask());
+        channel.pipeline().addLast(handler);
+        return handler;
     }
 
-    @Override
-    public void close() {
-        threads.shutdown();
+    private void runTasks() {
+        for (Task task = pollTask(); task != null; task = pollTask()) {
+            task.action().run();
+        }
+    }
+
+    private synchronized @Nullable Task pollTask() {
+        Map.Entry<Long, Task> entry = priorityTasks.pollFirstEntry();
+        if (entry == null && !firstTasks.isEmpty()) {
+            long waitNanos =
+                    nanoClock.getAsLong() - firstTasks.firstEntry().getValue().queuedNanos();
+            entry = waitNanos > MAX_IN_ORDER_WAIT_NANOS ? firstTasks.pollLastEntry() : firstTasks.pollFirstEntry();
+        }
+        return entry == null ? null : entry.getValue();
+    }
+
+    /** Queues the delegated tasks of one channel's TLS engine. Used on that channel's event loop. */
+    final class ChannelExecutor implements Executor {
+        private boolean prioritized;
+        private long sequence;
+
+        ChannelExecutor(boolean prioritized) {
+            this.prioritized = prioritized;
+        }
+
+        @Override
+        public void execute(Runnable action) {
+            synchronized (HandshakeScheduler.this) {
+                sequence = ++lastSequence;
+                (prioritized ? priorityTasks : firstTasks).put(sequence, new Task(action, nanoClock.getAsLong()));
+            }
+            prioritized = true;
+            threads.execute(HandshakeScheduler.this::runTasks);
+        }
+
+        /** Returns true if a task was queued. */
+        boolean cancelTask() {
+            synchronized (HandshakeScheduler.this) {
+                return firstTasks.remove(sequence) != null || priorityTasks.remove(sequence) != null;
+            }
+        }
     }
 }

@@ -101,9 +101,8 @@ public final class NodeSecurity implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private Authenticator secureChannel(Channel channel, SslContext context) {
-        SslHandler handler = context.newHandler(channel.alloc(), handshakeScheduler.createExecutor(channel));
+        SslHandler handler = handshakeScheduler.addTlsHandler(channel, context, context.isClient());
         TlsAuthenticator authenticator = new TlsAuthenticator(channel, handler, () -> verifier);
-        channel.pipeline().addLast(handler);
         connections.add(authenticator);
         channel.closeFuture().addListener(future -> connections.remove(authenticator));
         return authenticator;
@@ -143,6 +142,5 @@ public final class NodeSecurity implements AutoCloseable {
     @Override
     public void close() {
         checkExecutor.shutdown();
-        handshakeScheduler.close();
     }
 }

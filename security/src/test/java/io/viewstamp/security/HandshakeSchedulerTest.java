@@ -2,37 +2,64 @@ package io.viewstamp.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
 import org.junit.jupiter.api.Test;
 
 class HandshakeSchedulerTest {
+    private final List<Runnable> submissions = new ArrayList<>();
+    private final List<String> order = new ArrayList<>();
+    private long nowNanos;
+    private final HandshakeScheduler scheduler = new HandshakeScheduler(submissions::add, () -> nowNanos);
+
+    private HandshakeScheduler.ChannelExecutor startHandshake(String name, boolean prioritized) {
+        HandshakeScheduler.ChannelExecutor executor = scheduler.new ChannelExecutor(prioritized);
+        executor.execute(() -> order.add(name));
+        return executor;
+    }
+
     @Test
-    void startedHandshakesPrecedeTheNewestOnesAndClosedChannelsAreSkipped() throws InterruptedException {
-        BlockingQueue<String> order = new LinkedBlockingQueue<>();
-        CompletableFuture<Void> queued = new CompletableFuture<>();
-        try (HandshakeScheduler scheduler = new HandshakeScheduler("test", 1)) {
-            Executor started = scheduler.createExecutor(new EmbeddedChannel());
-            started.execute(() -> {
-                order.add("start");
-                queued.join();
-            });
-            assertThat(order.take()).isEqualTo("start");
+    void startedAndPrioritizedHandshakesPrecedeNewOnes() {
+        HandshakeScheduler.ChannelExecutor started = startHandshake("start", false);
+        submissions.get(0).run();
+        startHandshake("older", false);
+        startHandshake("newer", false);
+        started.execute(() -> order.add("continuation"));
+        startHandshake("peer", true);
+        submissions.get(1).run();
 
-            EmbeddedChannel closed = new EmbeddedChannel();
-            scheduler.createExecutor(new EmbeddedChannel()).execute(() -> order.add("old"));
-            started.execute(() -> order.add("continuation"));
-            scheduler.createExecutor(closed).execute(() -> order.add("closed"));
-            scheduler.createExecutor(new EmbeddedChannel()).execute(() -> order.add("new"));
-            closed.finishAndReleaseAll();
-            queued.complete(null);
+        assertThat(order).containsExactly("start", "continuation", "peer", "older", "newer");
+    }
 
-            assertThat(order.take()).isEqualTo("continuation");
-            assertThat(order.take()).isEqualTo("new");
-            assertThat(order.take()).isEqualTo("old");
-        }
+    @Test
+    void longBacklogIsServedFromItsNewestEnd() {
+        startHandshake("older", false);
+        nowNanos += TimeUnit.SECONDS.toNanos(2);
+        startHandshake("newer", false);
+        assertThat(startHandshake("closed", false).cancelTask()).isTrue();
+        submissions.get(0).run();
+
+        assertThat(order).containsExactly("newer", "older");
+    }
+
+    @Test
+    void channelClosesWithoutWaitingForItsQueuedTask() throws Exception {
+        KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
+        keyManagers.init(null, null);
+        EmbeddedChannel server = new EmbeddedChannel();
+        scheduler.addTlsHandler(server, SslContextBuilder.forServer(keyManagers).build(), false);
+        EmbeddedChannel client =
+                new EmbeddedChannel(SslContextBuilder.forClient().build().newHandler(ByteBufAllocator.DEFAULT));
+        ByteBuf clientHello = client.readOutbound();
+        server.writeInbound(clientHello);
+        assertThat(submissions).hasSize(1);
+
+        assertThat(server.pipeline().close().isDone()).isTrue();
     }
 }

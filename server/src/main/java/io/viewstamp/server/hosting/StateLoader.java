@@ -31,7 +31,7 @@ final class StateLoader {
 
     /**
      * @param checkpointOpNumber 0 for the initial state
-     * @param downloaded the checkpoint has just come from another member
+     * @param downloaded this process has received the checkpoint from another member
      */
     StateLoader(HostedGroup group, long checkpointOpNumber, boolean downloaded) {
         this.group = group;
@@ -64,7 +64,7 @@ final class StateLoader {
     /**
      * Runs off the loop, and returns the next step. The checksum is valid, so undecodable content comes from a later
      * release or a defect, which may affect every member. The replica then fails, and keeps its checkpoint and its log
-     * unless it has just downloaded them.
+     * unless they are {@link #downloaded}, and their source has them too.
      */
     private Runnable decodeCheckpoint(InputStream content) throws IOException {
         try {
