@@ -64,7 +64,7 @@ final class StateLoader {
     /**
      * Runs off the loop, and returns the next step. The checksum is valid, so undecodable content comes from a later
      * release or a defect, which may affect every member. The replica then fails, and keeps its checkpoint and its log
-     * unless they are {@link #downloaded}, and their source has them too.
+     * unless the checkpoint is {@link #downloaded}, in which case its source still has it.
      */
     private Runnable decodeCheckpoint(InputStream content) throws IOException {
         try {
