@@ -28,6 +28,9 @@ final class HandshakeScheduler {
     /** A third of the Java client's handshake timeout. */
     private static final long MAX_IN_ORDER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Input is buffered while a task waits. This allows for the requests that a gRPC client sends before any answer. */
+    private static final int MAX_BUFFERED_INPUT_BYTES = 256 * 1024;
+
     private record Task(Runnable action, long queuedNanos) {}
 
     private final Executor threads;
@@ -65,10 +68,18 @@ final class HandshakeScheduler {
     }
 
     /** Appends a TLS handler to {@code channel}. With {@code prioritized}, its handshake counts as started at once. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Both calls return a future that the caller already has.
+    @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports the outcome.
     SslHandler addTlsHandler(Channel channel, SslContext tlsContext, boolean prioritized) {
         ChannelExecutor executor = new ChannelExecutor(prioritized);
         SslHandler handler = new SslHandler(tlsContext.newEngine(channel.alloc()), executor) {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+                super.channelRead(context, message);
+                if (!handshakeFuture().isDone() && actualReadableBytes() > MAX_BUFFERED_INPUT_BYTES) {
+                    context.close();
+                }
+            }
+
             @Override
             public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
                 // The superclass would keep the channel open until the task has run.

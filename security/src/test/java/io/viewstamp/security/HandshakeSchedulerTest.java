@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.util.ArrayList;
@@ -48,8 +49,7 @@ class HandshakeSchedulerTest {
         assertThat(order).containsExactly("newer", "older");
     }
 
-    @Test
-    void channelClosesWithoutWaitingForItsQueuedTask() throws Exception {
+    private EmbeddedChannel receiveClientHello() throws Exception {
         KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
         keyManagers.init(null, null);
         EmbeddedChannel server = new EmbeddedChannel();
@@ -60,6 +60,26 @@ class HandshakeSchedulerTest {
         server.writeInbound(clientHello);
         assertThat(submissions).hasSize(1);
 
-        assertThat(server.pipeline().close().isDone()).isTrue();
+        return server;
+    }
+
+    @Test
+    void channelClosesWithoutWaitingForItsQueuedTask() throws Exception {
+        assertThat(receiveClientHello().pipeline().close().isDone()).isTrue();
+    }
+
+    @Test
+    void excessInputClosesTheChannelAndCancelsItsTask() throws Exception {
+        EmbeddedChannel server = receiveClientHello();
+        server.writeInbound(Unpooled.wrappedBuffer(new byte[200 * 1024]));
+        assertThat(server.isOpen()).isTrue();
+        server.pipeline().fireChannelRead(Unpooled.wrappedBuffer(new byte[100 * 1024]));
+        assertThat(server.isOpen()).isFalse();
+
+        server.runPendingTasks();
+        submissions.get(0).run();
+        assertThat(server.hasPendingTasks())
+                .as("a finished task resumes on the event loop")
+                .isFalse();
     }
 }

@@ -20,6 +20,7 @@ import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,7 +96,9 @@ class RotationTest {
                     Files.copy(newFiles.caFile(), caFile, REPLACE_EXISTING);
                     waitForLogLines(cluster, "CA file does not validate", 1);
                     for (RawConnection old : List.of(first, second, third)) {
-                        assertThatThrownBy(old::readFrame).isInstanceOf(IOException.class);
+                        assertThatThrownBy(old::readFrame)
+                                .isInstanceOf(IOException.class)
+                                .isNotInstanceOf(SocketTimeoutException.class);
                     }
                 }
                 // A session that had stopped renewing would have expired by now.
