@@ -90,7 +90,7 @@ class CongestionTest extends ScriptedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 10, 0", "false, 10, 15", "false, 20000, 0"})
+    @CsvSource({"true, 10, 0", "false, 10, 15", "false, 20000, 4"})
     void lateAnswerHoldsBackWritesOnlyIfPacketsAreLostOrWritesAreLarge(
             boolean losesPackets, int valueBytes, int expectedCount) {
         a.losesPackets = losesPackets;
@@ -104,6 +104,19 @@ class CongestionTest extends ScriptedTest {
         }
 
         assertThat(a.takeAll(WRITE)).hasSize(expectedCount);
+    }
+
+    @Test
+    void oneLargeValueDoesNotSerializeSmallCallsToASlowNode() {
+        a.losesPackets = false;
+        var unusedLarge = namespace.putAsync("key", "v".repeat(60_000));
+        a.take(WRITE);
+        loop.advanceMillis(1100);
+        for (int index = 0; index < 6; index++) {
+            var unused = namespace.putAsync("key", "value");
+        }
+
+        assertThat(a.takeAll(WRITE)).hasSize(6);
     }
 
     @Test
@@ -140,7 +153,7 @@ class CongestionTest extends ScriptedTest {
     @Test
     void queueOfLargeCallsIsShedWithoutPacketLoss() {
         a.losesPackets = false;
-        String value = "v".repeat(20_000);
+        String value = "v".repeat(400_000);
         Namespace limited = namespace.withTimeout(Duration.ofSeconds(2));
         var unusedFirst = limited.putAsync("key", value);
         Exchange first = a.takeCommand(Command.BodyCase.PUT);

@@ -16,8 +16,8 @@ final class LossDetector {
 
     private static final long LOSS_PERIOD_NANOS = SECOND_NANOS;
 
-    /** About TCP's initial congestion window, which delays a renewal little even on a slow link. */
-    private static final int SAFE_WINDOW_BYTES = 16 * 1024;
+    /** About twice TCP's initial congestion window, which delays a renewal little even on a slow link. */
+    private static final int SAFE_WINDOW_BYTES = 32 * 1024;
 
     private static final int MAX_SAFE_WINDOW_SIZE = 16;
 
@@ -25,7 +25,7 @@ final class LossDetector {
     private long nextPollNanos;
     private long lossEndNanos;
 
-    /** A decaying maximum of the sizes of requests and responses. */
+    /** A moving average of the sizes of requests and responses. One large frame must not serialize the small ones. */
     private int recentFrameBytes;
 
     LossDetector(BooleanSupplier lossPoller) {
@@ -33,7 +33,7 @@ final class LossDetector {
     }
 
     void recordFrame(int frameBytes) {
-        recentFrameBytes = Math.max(frameBytes, recentFrameBytes - recentFrameBytes / 8);
+        recentFrameBytes += (frameBytes - recentFrameBytes) / MAX_SAFE_WINDOW_SIZE;
     }
 
     boolean hasRecentLoss(long nowNanos) {
