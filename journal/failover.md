@@ -41,7 +41,7 @@ them at idle priority. None had a history violation or changed an unrelated view
   `PerBytecodeTrapLimit=0` they used 8 cores for 1 s and 4 for 2 more, for code that runs for the first time. The options cost about a
   quarter more user time in steady state, 3 cores on this workload. They stay, because failover matters more than throughput. The last row
   has two other changes, so it overstates their gain by an unknown amount.
-- **Class loading.** Nodes now start from the class data archive, whose training run includes a failover. Not measured by itself.
+- **Class loading.** Nodes now start from the class data archive, whose training run includes a failover.
 
 ## Second round
 
@@ -53,7 +53,7 @@ Again **one** run each of seed 301, on another VM, with builds beside them.
 | Not kept: the nodes on C1 and at a third of the CPU weight | 6,042 ms | 2,062 ms | 3,406 ms | 7,954 |
 | The first row, a window of at least 16 small calls, and (not kept) C2 stopped after the warm-up | 1,399 ms | 749 ms | 298 ms | 0 |
 
-None of the kept changes was measured by itself, so their gain in failover latency is not established.
+[Standby connections](#standby-connections) and [overload.md](overload.md#each-change-by-itself) have the gain of each kept change by itself.
 
 - **Detection** of the kill took 147 ms with huge pages, in one run, against 190-250 before.
 - **The client's congestion control mistook a busy node for a lossy network.** After an answer that was 1 s late, a window of one call drained the
@@ -78,4 +78,41 @@ differs between runs, so the second row of each fault gives the operations that 
 
 The ranges overlap, so no gain is established. The last group serves after 0.5-0.7 s, and the rest is the backlog of CPU-bound loops.
 
-**Not tried:** connections to the next primary in advance, which would double their number; method profiles from a training run.
+## Standby connections
+
+A throwaway scenario reproduced the affected part of the workload on 8 cores: 6 nodes, 40 namespaces, 4,000 clients and 18,000 ops/s. After 30 s it
+killed the primary of 25 namespaces, which had 10,600 ops/s. Three or four such clusters ran side by side on separate cores, in shuffled order, with builds
+beside some. A switch turned off one change at a time.
+
+A profile of the second after the kill showed both client loops saturated, over half of it in the kernel. They opened connections to the successors, and
+redialed the dead node with a backoff that starts at 5 ms. The compilers took half of the cores. Three changes followed, all in c86c149:
+
+- **A standby connection** to the primary of the next view, opened after 5 to 25 s of use and pinged every 45 s.
+- **A redial interval** of 500 ms for a primary that has refused a connection.
+- **Fewer search rounds** while a probe is open. 9f446cd removes it, because it gains nothing beside a standby connection.
+
+| Turned off | Kill p99 (ms), three runs | Gain by itself |
+|---|---|---|
+| Nothing (c86c149) | 779, 840, 869 | |
+| Standby connections | 1,340, 1,060, 1,261 | A third of the p99 |
+| The redial interval | 941, 665, 886 | None shown |
+| Fewer search rounds | 858, 974, 800 | None shown |
+| All three | 1,713, 1,695, 1,548 | Half, together |
+| | | |
+| Nothing (9f446cd) | 782, 756, 654 | |
+| Standby connections | 1,098, 1,165, 1,110 | A third |
+| Those and the redial interval | 1,238, 1,315, 972 | None shown against the row above |
+| Probing only the successor | 907, 678, 922 | None shown |
+| The thread that only accepts | 496, 604, 596 | **A loss** of a quarter |
+| The options against branch pruning | 700, 706, 1,021 | None shown; the p50 was 18-46 ms instead of 12-17 |
+| The class data archive | 486, 1,097, 865 | None shown |
+| Huge pages | 797, 770, 927 | About 5%; these heaps are small |
+
+- The accepting thread stays: clients without a standby connection still arrive all at once, and the first round lost 991 sessions without it. Why it costs
+  time here was not found. A guess is that slow accepts hold back the look-ups that clients start after 500 ms.
+- The redial interval stays on the evidence of the profile alone. Without standby connections, it and the fewer rounds together gained a quarter.
+- **The cost** of standby connections is up to twice the sockets. A node at its limit closes one for each new connection. One that a firewall drops between two
+  pings delays a failover by the 3.5 s of the ping timeout.
+- **With TLS they decide whether sessions survive;** see [security.md](security.md#a-failover-with-tls).
+
+**Not tried:** method profiles from a training run; postponing the look-ups while a member holds a probe.

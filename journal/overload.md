@@ -177,5 +177,38 @@ shedding rather than timeouts. Since 295b6e2, a queue of at most 32 calls sheds 
 to 16 while answers are still late. That seed then passed, in one run, with calls of up to 7.8 s.
 
 **Cost.** `scenario overload` passes at c04b989 (seed 831) with 0.86 of the peak goodput, below the 0.90-1.09 of earlier passing runs, and a p99 of 104 ms
-beside the hot namespace. At 295b6e2 it passed with 1.14, but of a peak of 149,000 ops/s instead of 291,000. Peaks have varied that much
-before; the two commits were not run alternately, so a regression is not ruled out. The congested network of [scale.md](scale.md) was not measured again, and no test produces real packet loss.
+beside the hot namespace. At 295b6e2 it passed with 1.14, but of a peak of 149,000 ops/s instead of 291,000. That was the VM: run in turn, the two peaked at
+282,000 and 270,000. The congested network of [scale.md](scale.md) was not measured again, and no test produces real packet loss.
+
+## Each change by itself
+
+A throwaway scenario ran one namespace with 4,000 clients, their watches and 12,000 ops/s on 8 cores. For 15 s, its primary's process then shared one core with two
+busy loops. A switch turned off one change of 60e3b78 at a time. Three clusters ran side by side on separate cores, in shuffled order. No run had a violation.
+
+| Turned off | Failed operations of 180,000 | p99 (s) | Failed watches | p99 3-7 s afterwards (ms) |
+|---|---|---|---|---|
+| Nothing | 10; 243; 3 | 2.7; 4.6; 2.2 | 0; 2; 0 | 868; 1,312; 1,277 |
+| **The growing quantum** | 66,199; 58,013; 62,582 | Infinite | 471; 23; 10 | 1,475; 1,474; 1,577 |
+| **A window of 16 without loss** | 4,992; 9,057; 3,363 | Infinite | 2; 0; 1 | 1,033; 1,209; 1,055 |
+| The connection's allowance | 447; 2,049; 0 | 8.0; infinite; 2.3 | 2; 59; 0 | 1,183; 1,461; 1,262 |
+| The window's return to 16 | 1,495; 6; 112 | 8.9; 2.7; 5.0 | 1; 0; 0 | 989; 799; 1,063 |
+| No shedding in a short queue | 292; 16; 713 | 6.2; 2.4; 7.9 | 6; 1; 30 | 42; 995; 1,356 |
+| Peers are flushed first | 15; 783; 79 | 2.4; 8.4; 5.3 | 0; 1,856; 3,977 | 801; 1,573; 96 |
+| The longer renewal timeout | 10; 0; 0 | 4.5; 4.2; 3.8 | 3,609; 1; 3,947 | 43; 19; 59 |
+| The retransmission ratio | 264; 413; 21 | 4.7; 6.6; 5.0 | 2; 64; 3,604 | 1,278; 66; 199 |
+| Shared watch scans | 0; 31; 954 | 2.2; 3.2; 8.8 | 0; 2; 4,259 | 1,198; 1,232; 46 |
+| The proportional time slice | 0; 10; 79 | 2.3; 2.5; 5.8 | 3; 0; 3,730 | 978; 954; 75 |
+| Batching only after loss or 700 ms | 0; 203; 1 | 1.9; 4.7; 3.3 | 0; 2; 9 | 1,234; 1,695; 1,323 |
+| Batching after 700 ms | 0; 135; 254 | 1.3; 3.6; 5.7 | 0; 7; 3,245 | 322; 28; 75 |
+| The slow decay of the batch interval | 0; 37; 233 | 3.2; 2.8; 7.2 | 3,302; 1; 3,594 | 61; 16; 74 |
+
+Only the two changes in bold gain beyond the noise. In the runs in which over 3,000 watches failed, the latency afterwards is low, which suggests that the starved
+node lost its view; the views were not recorded. Those watches ended with a compaction error.
+
+**Batches outlasted the overload** by seconds. Since 23b62e6, an interval that no packet loss has caused halves with each prompt answer. In eight later runs the p99
+afterwards was 238-1,145 ms, so that helps less than the last row, which halves every interval. Why was not examined.
+
+**`rebalance` failed again** at fba858e, seed 853: 67 operations and 2 shards, during the growth. The logged calls were shed in the busiest namespace. 60e3b78 had tied the short
+queue to the safe window, since a queue of 20 large calls was otherwise never shed and had no goodput. But that window followed the largest recent frame, so one value of 64 KiB
+kept it small for seconds. Since 34dcaea it follows their mean, with twice the bytes. In the scenario above that failed 0, 0, 549 and 0 operations, against
+0, 0, 125 and 119, and the third run also lost 60 shards. So its gain is not established.

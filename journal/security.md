@@ -76,5 +76,33 @@ The rows are in the order of the runs. All held 145,000 ops/s with no failed ope
   connection a second, and the handshake threads used less than 0.1 cores.
 - The machine's used memory was 49-50 GiB against 43-44.
 
-Not measured: a failover with TLS at this size. It makes about 4,000 clients open connections ([failover.md](failover.md)), and connecting
-took 3.4 to 3.6 times as long here.
+One later pair of runs on a slower VM gave a read p99 of 474 ms at c04b989, and 330 ms with standby connections (fba858e). Connecting the workers took
+58 and 79 s; the second has the client's handshakes on a pool. A build ran beside the start of the first.
+
+## A failover with TLS
+
+The throwaway scenario of [failover.md](failover.md#standby-connections), with TLS: 4,000 clients with 6,000 sessions on 8 cores, which complete
+about 300 handshakes a second. C2 took 45% of the cores in a profile of those handshakes.
+
+**Without standby connections the cluster collapsed.** 97% of the operations in the first 5 s failed, 2,695 sessions expired, and the last call ended
+213 s after the load had stopped. No answer was wrong. Handshakes waited in arrival order, on the client's event loops and in the node's pool. Clients
+logged handshake timeouts, so I infer that each handshake cost its cryptography, timed out and was repeated.
+
+`HandshakeScheduler` serves started handshakes first, then the newest if the backlog exceeds 1 s, and drops those of closed channels. The client uses it too.
+
+| Variant | Runs |
+|---|---|
+| Standby connections | p99 1,084, 702 and 1,820 ms; no failed operation or expired session. Only the third has an early form of the scheduler. |
+| The scheduler alone | One lost 2,433 sessions, and served 88% of the load 25-35 s after the kill. One lost 10 and failed no operation, at a p99 of 8.6 s. A third shows no failover at all, probably because the node had lost its primaries before the kill. |
+| The same, with the client's handshakes on its event loops | All three still had pending calls 60 s after the kill, and were ended. |
+| The same, with pools in arrival order that drop nothing | The same |
+
+So the scheduler ends the collapse, but only standby connections keep the sessions. When the successor fails too, or the whole cluster restarts, the
+clients that the nodes cannot handshake within a TTL still lose their sessions. Cheaper handshakes are the next step: BoringSSL and session resumption were not tried,
+nor was a failover with TLS at full size.
+
+A second reader found that a close waited for the queued task, that a pure newest-first order could starve peers, and that a node buffered unlimited input
+while a task waited. 409b954 and 949b390 fix these; an incoming peer connection still looks like a client's.
+
+`RotationTest` failed once during this work. It expected every node to log a closed connection, but gave only one node a connection that no other
+closes first. It now gives one to each, and a second reader found it at least as strict.
