@@ -115,4 +115,7 @@ redialed the dead node with a backoff that starts at 5 ms. The compilers took ha
   pings delays a failover by the 3.5 s of the ping timeout.
 - **With TLS they decide whether sessions survive;** see [security.md](security.md#a-failover-with-tls).
 
+At full size, 34dcaea had a p99 of 454, 701 and 520 ms after the kill, and 488, 609 and 629 ms after the pause (seeds 851-853); fba858e had 552 and 616 ms.
+These did not alternate with the third round, which ran on another VM.
+
 **Not tried:** method profiles from a training run; postponing the look-ups while a member holds a probe.

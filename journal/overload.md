@@ -211,4 +211,5 @@ afterwards was 238-1,145 ms, so that helps less than the last row, which halves 
 **`rebalance` failed again** at fba858e, seed 853: 67 operations and 2 shards, during the growth. The logged calls were shed in the busiest namespace. 60e3b78 had tied the short
 queue to the safe window, since a queue of 20 large calls was otherwise never shed and had no goodput. But that window followed the largest recent frame, so one value of 64 KiB
 kept it small for seconds. Since 34dcaea it follows their mean, with twice the bytes. In the scenario above that failed 0, 0, 549 and 0 operations, against
-0, 0, 125 and 119, and the third run also lost 60 shards. So its gain is not established.
+0, 0, 125 and 119, and the third run also lost 60 shards. So its gain is not established. Seed 853 then passed, in one run, with calls of up to 4.3 s. `scenario overload`
+passed with 0.88 of a peak of 279,000 ops/s.
