@@ -154,6 +154,14 @@ and their median saturated rate 9% lower. With one size they gain nothing. The h
 copies every value that a scan or a comparison visits, up to 1 MiB each, and never frees a slab after values shrink or are
 deleted. A store that fixes both is the next step for workloads with mixed sizes.
 
+`bench forlane-small --duration 10s` at 683dcce agrees. The two alternated on 8 cores, while other measurements used the other 24 for most of the time. The full
+`forlane` was not run with off-heap values.
+
+| Values | Read p99 (ms) | Write p99 (ms) | Node cores |
+|---|---|---|---|
+| Heap | 9.8; 14.7; 4.8 | 14.5; 16.8; 5.4 | 3.9; 3.8; 3.6 |
+| Off-heap | 18.5; 16.1; 4.9 | 22.4; 17.8; 5.7 | 3.7; 4.2; 3.9 |
+
 ### The collector
 
 G1 stays the default. The last two columns are 15 nodes started at once on 8 cores, and their RSS after 40 s without load.

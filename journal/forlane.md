@@ -134,3 +134,11 @@ so that pair is no fair comparison.
 | Read p99 (ms) | Infinite, 456, 201 | 84, 31, 23 |
 | Write p99 (ms) | Infinite, 465, 208 | 94, 42, 33 |
 | Node cores | 17.6, 20.2, 20.4 | 15.9, 17.7, 17.8 |
+
+Two later comparisons with the tag, each alternating on its own VM. In the second, both sides became slower from pair to pair, so it does not show whether
+standby connections cost latency.
+
+| Read p99 (ms) | `baseline` | New |
+|---|---|---|
+| c04b989 | 217-235 | 25-39 |
+| 34dcaea | 95, 423, 892 | 34, 45, 55 |

@@ -213,3 +213,23 @@ queue to the safe window, since a queue of 20 large calls was otherwise never sh
 kept it small for seconds. Since 34dcaea it follows their mean, with twice the bytes. In the scenario above that failed 0, 0, 549 and 0 operations, against
 0, 0, 125 and 119, and the third run also lost 60 shards. So its gain is not established. Seed 853 then passed, in one run, with calls of up to 4.3 s. `scenario overload`
 passed with 0.88 of a peak of 279,000 ops/s.
+
+### The earlier changes
+
+The workload of `scenario overload` ran three times at 34dcaea, with 3 cores for the nodes and 5 for the generators. It offered 550,000 ops/s to all namespaces or to one, while a
+switch turned off one change for each window of 2 s, in shuffled order. **The generators saturated** and left 14-60% of the load unsent, so only effects on the client's CPU are
+reliable. Nearly every failure beside the hot namespace was such an operation. Two histories had no violation; the check of the third did not finish.
+
+| Turned off | Goodput of all (thousands of ops/s) | Goodput beside the hot one, of 34 |
+|---|---|---|
+| Nothing | 187, 207, 211 | 27, 26, 26 |
+| **Shedding late calls** | 179, 174, 139; 8,700-21,500 unknown outcomes instead of 900-2,300 | |
+| `WriteGate` | 201, 174, 226; as many unknown outcomes | |
+| The limit of 8,192 instead of 32,768 | 212, 189, 178 | 24, 25, 24 |
+| **Early failures** | 205, 206, 225 | 20, 19, 20 |
+| The window's linear growth | | 25, 22, 24 |
+| Shares per connection only above the group's share | | 24, 27, 25 |
+| A batch leaves after a fifth of the timeout | | 28, 25, 27 |
+| Shedding resumes after two fifths | | 25, 28, 29 |
+| `LoopPacer`'s limit of 10 ms instead of 3 | | 29, 25, 27 |
+| Batching after 700 ms | 214, 173, 209 | 25, 29, 28 |
