@@ -153,3 +153,14 @@ The same command on `capacity` at c04b989, alternately, on two VMs. The third pa
 | Viewstamp beside it | 570,009; 650,676; 591,859 | 1,258,259; 1,223,756; 1,306,007 |
 | ZooKeeper | 16,839; 53,110; 63,762 | 23,301; 30,561; 32,004 |
 | Viewstamp beside it | 555,262; 709,874 | 1,224,528; 1,262,039 |
+
+## Fourth comparison
+
+The same at 34dcaea, in turn on one noisy VM. Why ZooKeeper met the limit only at such low rates in its first two runs was not examined.
+
+| | ops/s at p99 10 ms | Saturated |
+|---|---|---|
+| Viewstamp | 431,900; 407,426; 673,716 | 1,024,639; 966,075; 1,268,601 |
+| `baseline` | 131,067; 124,107; 86,428 | 1,270,666; 997,883; 1,340,270 |
+| ZooKeeper | 4,944; 4,439; 5,309 | 56,271; 72,893; 89,369 |
+| c04b989, right after the third run of Viewstamp | 657,749 | 1,275,422 |
