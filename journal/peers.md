@@ -156,7 +156,7 @@ The same command on `capacity` at c04b989, alternately, on two VMs. The third pa
 
 ## Fourth comparison
 
-The same at 34dcaea, in turn on one noisy VM. Why ZooKeeper met the limit only at such low rates in its first two runs was not examined.
+The same at 34dcaea, in turn on one noisy VM. Why ZooKeeper met the limit only at such low rates was not examined.
 
 | | ops/s at p99 10 ms | Saturated |
 |---|---|---|
