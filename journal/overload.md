@@ -177,7 +177,7 @@ shedding rather than timeouts. Since 295b6e2, a queue of at most 32 calls sheds 
 to 16 while answers are still late. That seed then passed, in one run, with calls of up to 7.8 s.
 
 **Cost.** `scenario overload` passes at c04b989 (seed 831) with 0.86 of the peak goodput, below the 0.90-1.09 of earlier passing runs, and a p99 of 104 ms
-beside the hot namespace. At 295b6e2 it passed with 1.14, but of a peak of 149,000 ops/s instead of 291,000. That was the VM: run in turn, the two peaked at
+beside the hot namespace. At 295b6e2 it passed with 1.14, but of a peak of 149,000 ops/s instead of 291,000. That did not recur: in one later pair, the two peaked at
 282,000 and 270,000. The congested network of [scale.md](scale.md) was not measured again, and no test produces real packet loss.
 
 ## Each change by itself
