@@ -14,6 +14,15 @@ public final class Limits {
     /** Only a session with at most this TTL may campaign or join a shard set. */
     public static final long MAX_CANDIDATE_TTL_MILLIS = 60_000;
 
+    public static final int MAX_SHARD_COUNT = 65_536;
+    public static final int MAX_WORKER_WEIGHT = 10_000;
+    public static final int MAX_INSTANCE_ID_CHARS = 256;
+
+    /** The limit of a shard set member's rejoin timeout and of its release timeout. */
+    public static final long MAX_SHARD_TIMEOUT_MILLIS = 24 * 60 * 60 * 1000;
+
+    public static final long DEFAULT_RELEASE_TIMEOUT_MILLIS = 30_000;
+
     /** A client sends request number n only when n is below its lowest pending number plus this count. */
     public static final int MAX_PENDING_WRITES_PER_CLIENT = 4096;
 

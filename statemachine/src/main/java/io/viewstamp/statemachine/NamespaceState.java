@@ -210,7 +210,7 @@ final class NamespaceState {
                 lifecycle = NamespaceInfo.Lifecycle.SEALED;
                 result.setNamespaceInfo(getInfo());
             }
-            case BODY_NOT_SET ->
+            case START_LEAVING_SHARD_SET, CLEAR_STUCK_MEMBER, MANAGE_SHARD_SET, BODY_NOT_SET ->
                 throw new IllegalStateException("the command at opNumber=" + opNumber + " has no known body");
         }
     }

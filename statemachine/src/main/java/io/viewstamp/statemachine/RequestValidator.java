@@ -128,7 +128,8 @@ final class RequestValidator {
                 checkBounds("quota_bytes", command.getActivate().getQuotaBytes(), 0, Long.MAX_VALUE);
             }
             case REGISTER_CLIENT, UNREGISTER_CLIENT, CLOSE_SESSION, REVOKE_SESSION, SEAL -> {}
-            case BODY_NOT_SET -> throw newInvalidArgument("command has no known body");
+            case START_LEAVING_SHARD_SET, CLEAR_STUCK_MEMBER, MANAGE_SHARD_SET, BODY_NOT_SET ->
+                throw newInvalidArgument("command has no known body");
         }
     }
 
