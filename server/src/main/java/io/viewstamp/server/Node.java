@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.control.ClusterController;
 import io.viewstamp.server.hosting.Backoff;
 import io.viewstamp.server.hosting.NodeInstance;
@@ -35,6 +36,7 @@ public final class Node {
     private final StorageOptions storageOptions;
     private final StorageEnvironment storageEnvironment;
     private final NodeRuntime runtime;
+    private final NodeBudget budget;
     private final NodeObserver observer;
     private final EventLoop controlLoop;
     private final Backoff reopenBackoff = new Backoff(TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.SECONDS.toNanos(2));
@@ -54,12 +56,14 @@ public final class Node {
             StorageOptions storageOptions,
             StorageEnvironment storageEnvironment,
             NodeRuntime runtime,
+            NodeBudget budget,
             NodeObserver observer) {
         this.identity = identity;
         this.options = options;
         this.storageOptions = storageOptions;
         this.storageEnvironment = storageEnvironment;
         this.runtime = runtime;
+        this.budget = budget;
         this.observer = observer;
         this.controlLoop = runtime.getControlLoop();
     }
@@ -91,6 +95,10 @@ public final class Node {
             }
         });
         return stopped;
+    }
+
+    public NodeBudget getBudget() {
+        return budget;
     }
 
     /** Completes once the control loop has run, also while the storage is closed. */
@@ -200,7 +208,8 @@ public final class Node {
                 closeStorage(opened.storage());
                 return;
             }
-            NodeInstance created = new NodeInstance(identity, options, runtime, observer, opened.storage(), this);
+            NodeInstance created =
+                    new NodeInstance(identity, options, runtime, budget, observer, opened.storage(), this);
             durabilityTarget = created;
             created.start(opened, dataPlane -> new ClusterController(identity, dataPlane));
             instance.complete(created);

@@ -2,6 +2,7 @@ package io.viewstamp.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.netty.NettyRuntime;
 import io.viewstamp.server.netty.SocketAddresses;
 import io.viewstamp.storage.LocalDataDirectory;
@@ -49,7 +50,13 @@ public final class Server implements AutoCloseable {
                 runtime.createRandom());
         StorageOptions storageOptions = StorageOptions.createDefault(name, options.trustDisk());
         node = new Node(
-                options.identity(), NodeOptions.DEFAULT, storageOptions, environment, runtime, options.observer());
+                options.identity(),
+                NodeOptions.DEFAULT,
+                storageOptions,
+                environment,
+                runtime,
+                new NodeBudget(name, options.limits()),
+                options.observer());
     }
 
     /**

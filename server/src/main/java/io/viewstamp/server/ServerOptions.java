@@ -1,6 +1,7 @@
 package io.viewstamp.server;
 
 import io.viewstamp.security.NodeSecurity;
+import io.viewstamp.server.budget.ResourceLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,7 @@ public record ServerOptions(
         @Nullable Path runtimeDirectory,
         boolean trustDisk,
         int eventLoopCount,
+        ResourceLimits limits,
         NodeObserver observer,
         @Nullable NodeSecurity security,
         Consumer<String> exitHandler) {
@@ -63,6 +65,7 @@ public record ServerOptions(
         private boolean trustDisk;
         private int eventLoopCount = getDefaultEventLoopCount();
 
+        private ResourceLimits limits = ResourceLimits.measureProcess(1);
         private NodeObserver observer = NodeObserver.NONE;
         private @Nullable NodeSecurity security;
         private Consumer<String> exitHandler = _ -> System.exit(1);
@@ -114,6 +117,12 @@ public record ServerOptions(
             return this;
         }
 
+        /** The default is all that this JVM has. */
+        public Builder setLimits(ResourceLimits limits) {
+            this.limits = limits;
+            return this;
+        }
+
         public Builder setObserver(NodeObserver observer) {
             this.observer = observer;
             return this;
@@ -143,6 +152,7 @@ public record ServerOptions(
                     runtimeDirectory,
                     trustDisk,
                     eventLoopCount,
+                    limits,
                     observer,
                     security,
                     exitHandler);

@@ -1,6 +1,8 @@
 package io.viewstamp.server;
 
 import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.server.netty.NettyRuntime;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.storage.StorageEnvironment;
@@ -69,7 +71,13 @@ final class TestNode implements NodeObserver {
                 runtime.createRandom());
         NodeIdentity identity = new NodeIdentity(name, formatAddress(port), "", seeds, Duration.ofMinutes(10));
         node = new Node(
-                identity, OPTIONS, new StorageOptions(name, trustDisk, 4096, 256 << 10, 4), environment, runtime, this);
+                identity,
+                OPTIONS,
+                new StorageOptions(name, trustDisk, 4096, 256 << 10, 4),
+                environment,
+                runtime,
+                new NodeBudget(name, ResourceLimits.UNLIMITED),
+                this);
         node.start().join();
     }
 

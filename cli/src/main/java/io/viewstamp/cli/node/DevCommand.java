@@ -13,6 +13,7 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
+import io.viewstamp.server.budget.ResourceLimits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,7 +93,8 @@ public final class DevCommand extends BaseCommand {
                                 .setEtcdAddresses(
                                         List.of(etcdAddresses.get(index).toString()))
                                 .setZone(Character.toString('a' + index % ZONE_COUNT))
-                                .setEventLoopCount(1),
+                                .setEventLoopCount(1)
+                                .setLimits(ResourceLimits.measureProcess(nodeCount)),
                         endpoints.get(index),
                         httpAddresses.get(index));
                 runner.startEtcdApi(

@@ -3,6 +3,7 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.NodeObserver;
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.storage.Storage;
 import java.util.concurrent.Executor;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 record HostingContext(
         String nodeName,
         NodeOptions options,
+        NodeBudget budget,
         NodeObserver observer,
         Transport transport,
         Storage storage,

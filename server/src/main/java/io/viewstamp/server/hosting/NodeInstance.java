@@ -8,6 +8,7 @@ import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeObserver;
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.ChannelListener;
@@ -62,6 +63,7 @@ public final class NodeInstance {
             NodeIdentity identity,
             NodeOptions options,
             NodeRuntime runtime,
+            NodeBudget budget,
             NodeObserver observer,
             Storage storage,
             Supervisor supervisor) {
@@ -76,6 +78,7 @@ public final class NodeInstance {
         context = new HostingContext(
                 identity.name(),
                 options,
+                budget,
                 observer,
                 transport,
                 storage,

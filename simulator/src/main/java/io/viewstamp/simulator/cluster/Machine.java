@@ -3,6 +3,8 @@ package io.viewstamp.simulator.cluster;
 import io.viewstamp.server.Node;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -71,6 +73,7 @@ final class Machine {
                 new StorageOptions(getName(), false, blockSizeBytes, segmentSizeBytes, random.nextInt(2, 6)),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
+                new NodeBudget(getName(), ResourceLimits.UNLIMITED),
                 cluster.getMonitor().createObserver(process));
         instance = new Instance(process, runtime, node);
         if (exitAllowed) {

@@ -7,6 +7,8 @@ import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
@@ -88,6 +90,7 @@ public final class ScriptedNode {
                 new StorageOptions(identity.name(), false, 512, 256 * 1024, 4),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
+                new NodeBudget(identity.name(), ResourceLimits.UNLIMITED),
                 observer);
         process = started;
         var _ = node.start().exceptionally(error -> {
