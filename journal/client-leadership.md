@@ -22,3 +22,18 @@ election therefore run strictly one after another: a campaign is sent only once 
 acknowledged. Relying on write order alone was the first design. It fails when the client-table entry is evicted: the
 resignation is then issued again after the new campaign, and ends a grant that the application holds. For the same
 reason an evicted client id is unregistered before the next one is used.
+
+## Suspension of the host
+
+`System.nanoTime` stops while the host is suspended, so a resumed leader led for the rest of its deadline, beside its successor.
+
+| Clock | Problem |
+|---|---|
+| `CLOCK_BOOTTIME` | Java 17 cannot call it without a native library |
+| `/proc/uptime` at each check | Three system calls per `isLeader()` |
+| The wall clock as a second deadline | A step by NTP would end the grants of every worker that it reaches |
+| The wall clock to detect a jump, `/proc/uptime` to measure it | Chosen. One more clock reading per check |
+
+`BootClock` is the clock of the whole client, so sessions need no second deadline. Netty's timers stop too, which would delay
+`onReleased` and the next renewal by up to a third of the TTL; `LoopTimers` reschedules them, with one periodic check per event
+loop instead of one per client.

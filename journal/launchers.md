@@ -30,3 +30,10 @@ picocli; that was not measured by itself.
 Picocli was missing from the static archive too, which I noticed only much later: the class list's `@` lines link its classes, and
 the JVM skips old classes that are linked. The launcher now deletes those lines, which leaves 32 skipped classes instead of 168. For a
 node's recovery, an ahead-of-time cache again saved no CPU time (3.9 and 4.3 s against 3.7 and 4.3).
+
+## Locale
+
+The JVM decodes arguments in the locale's encoding. The launcher first replaced only `C` and `POSIX`, but a locale that is not
+installed behaves like `C`: `elect münchen` then led an election of another name. Asking `locale charmap` costs a process and still
+lets equal bytes mean different names. The JVM now always runs in `C.UTF-8`, refuses an argument that it could not decode, and
+gives a command the caller's locale back.

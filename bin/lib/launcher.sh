@@ -172,13 +172,14 @@ exec_java() {
   local profile=$1 user_options
   load_class_path "$2"
   shift 2
-  # In the C locale the JVM would replace every non-ASCII byte of an argument or a file name.
-  case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
-    C | POSIX) if [[ -n ${LC_ALL:-} ]]; then export LC_ALL=C.UTF-8; else export LC_CTYPE=C.UTF-8; fi ;;
-  esac
+  # The locale determines how the JVM decodes arguments and file names, and the language of system errors.
+  # ProcessLocale restores the caller's for a COMMAND.
+  local locale_options=("-Dviewstamp.caller.LC_ALL=${LC_ALL:-}" "-Dviewstamp.caller.LANGUAGE=${LANGUAGE:-}")
+  export LC_ALL=C.UTF-8
+  unset LANGUAGE
   read -r -a user_options <<<"${VIEWSTAMP_JAVA_OPTIONS:-}"
   exec "$JAVA_HOME/bin/java" "@$build_directory/common.options" "@$build_directory/$profile.options" \
-    "${user_options[@]}" -cp "$class_path" "$@"
+    "${locale_options[@]}" "${user_options[@]}" -cp "$class_path" "$@"
 }
 
 # exec_cli PROFILE [ARGUMENT...]

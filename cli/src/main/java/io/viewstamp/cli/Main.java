@@ -23,6 +23,7 @@ import io.viewstamp.cli.keys.PutCommand;
 import io.viewstamp.cli.keys.WatchCommand;
 import io.viewstamp.cli.node.DevCommand;
 import io.viewstamp.cli.node.ServerCommand;
+import io.viewstamp.cli.process.ProcessLocale;
 import io.viewstamp.cli.security.CertificatesCommand;
 import io.viewstamp.cli.security.TokenCommand;
 import io.viewstamp.client.ViewstampException;
@@ -30,6 +31,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -65,7 +67,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(runCommand(Terminal.ofProcess(), arguments));
+        Terminal terminal = Terminal.ofProcess();
+        Optional<String> decodingError = ProcessLocale.findDecodingError(arguments);
+        if (decodingError.isPresent()) {
+            terminal.printDiagnostic(decodingError.get());
+            System.exit(ExitCode.USAGE);
+        }
+        System.exit(runCommand(terminal, arguments));
     }
 
     /** Returns the exit code. */

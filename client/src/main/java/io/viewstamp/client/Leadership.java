@@ -18,12 +18,16 @@ public interface Leadership extends AutoCloseable {
         return getFencingToken().token();
     }
 
-    /** Compares the monotonic clock with {@link #getDeadlineNanos}; needs neither the network nor the I/O thread. */
+    /**
+     * Compares the clock with {@link #getDeadlineNanos}; needs neither the network nor the I/O thread. Time for which
+     * the host was suspended counts.
+     */
     boolean isLeader();
 
     /**
      * Returns the {@link System#nanoTime} at which leadership ends unless a renewal extends it: the first send of the
      * last acknowledged renewal, plus the TTL, minus the drift margin. After the loss it is not in the future.
+     * {@code System.nanoTime} stops while the host is suspended, so a suspension makes the result earlier.
      */
     long getDeadlineNanos();
 

@@ -23,7 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 
 /** A single node on a loopback socket that answers each request with a function. */
-final class LoopbackNode implements AutoCloseable {
+public final class LoopbackNode implements AutoCloseable {
     private final ServerSocket serverSocket =
             new ServerSocket(0, 50, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -31,13 +31,13 @@ final class LoopbackNode implements AutoCloseable {
     private final Function<Request, Response.Builder> handler;
 
     /** {@code handler} returns null to leave a request unanswered. */
-    LoopbackNode(Function<Request, Response.Builder> handler) throws IOException {
+    public LoopbackNode(Function<Request, Response.Builder> handler) throws IOException {
         this.handler = handler;
         threads.execute(this::acceptConnections);
     }
 
     /** Netty does not recognize this short form of 127.0.0.1, so the client resolves it like a host name. */
-    String getAddress() {
+    public String getAddress() {
         return "127.1:" + serverSocket.getLocalPort();
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -17,9 +18,13 @@ import java.util.concurrent.TimeUnit;
  * {@link #signalGroup} may be called from a second thread.
  */
 public final class GuardedProcess {
-    /** The command waits, in its own session and process group, until the watchdog is in place. */
-    private static final String START_SCRIPT = "kill -STOP $$; exec -- \"$@\"";
+    /**
+     * The command waits, in its own session and process group, until the watchdog is in place. $1 becomes its
+     * RLIMIT_LOCKS, which Linux does not enforce: a marker that even a daemon inherits (journal/elect-watchdog.md).
+     */
+    private static final String START_SCRIPT = "ulimit -S -x \"$1\" 2>/dev/null; shift; kill -STOP $$; exec -- \"$@\"";
 
+    private static final long MIN_MARKER = 1L << 61;
     private static final long REAP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long POLL_INTERVAL_MILLIS = 5;
 
@@ -28,9 +33,9 @@ public final class GuardedProcess {
     private long deadlineNanos;
     private long lastReapNanos = System.nanoTime();
 
-    private GuardedProcess(Process process, long deadlineNanos) throws IOException {
+    private GuardedProcess(Process process, long marker, long deadlineNanos) throws IOException {
         this.process = process;
-        this.watchdog = new Watchdog(process.pid());
+        this.watchdog = new Watchdog(process.pid(), marker);
         this.deadlineNanos = deadlineNanos;
         watchdog.setDeadline(deadlineNanos);
     }
@@ -41,8 +46,12 @@ public final class GuardedProcess {
         if (!Libc.becomeSubreaper()) {
             throw new IllegalStateException("prctl(PR_SET_CHILD_SUBREAPER) failed");
         }
-        ProcessBuilder builder = new ProcessBuilder("setsid", "bash", "-c", START_SCRIPT, "viewstamp").inheritIO();
+        long marker = new SecureRandom().nextLong(MIN_MARKER, 2 * MIN_MARKER);
+        ProcessBuilder builder = new ProcessBuilder(
+                        "setsid", "bash", "-c", START_SCRIPT, "viewstamp", Long.toString(marker))
+                .inheritIO();
         builder.command().addAll(command);
+        ProcessLocale.restoreCallerLocale(builder.environment());
         builder.environment().putAll(addedEnvironment);
         Process process = null;
         try {
@@ -50,7 +59,7 @@ public final class GuardedProcess {
             while (process.isAlive() && !isStopped(process)) {
                 Thread.sleep(1);
             }
-            GuardedProcess guarded = new GuardedProcess(process, deadlineNanos);
+            GuardedProcess guarded = new GuardedProcess(process, marker, deadlineNanos);
             guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.CONT);
             return guarded;
         } catch (IOException e) {

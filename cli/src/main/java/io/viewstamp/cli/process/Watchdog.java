@@ -15,14 +15,21 @@ final class Watchdog {
 
     private final Process process;
 
-    Watchdog(long groupLeaderPid) throws IOException {
+    Watchdog(long sessionId, long marker) throws IOException {
         String script;
         try (InputStream input = Objects.requireNonNull(Watchdog.class.getResourceAsStream("watchdog.sh"))) {
             script = new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
         // Its own session keeps it running when the terminal suspends or interrupts this JVM.
         process = new ProcessBuilder(
-                        "setsid", "bash", "-c", script, "viewstamp-watchdog", Long.toString(groupLeaderPid))
+                        "setsid",
+                        "bash",
+                        "-c",
+                        script,
+                        "viewstamp-watchdog",
+                        Long.toString(sessionId),
+                        Long.toString(marker),
+                        Long.toString(ProcessHandle.current().pid()))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
@@ -40,7 +47,7 @@ final class Watchdog {
                     Long.parseLong(uptime.substring(0, uptime.indexOf(' ')).replace(".", ""));
             long remainingCentiseconds = (deadlineNanos - System.nanoTime()) / NANOS_PER_CENTISECOND;
             Writer writer = process.outputWriter(StandardCharsets.UTF_8);
-            writer.write((uptimeCentiseconds + remainingCentiseconds) + "\n");
+            writer.write((uptimeCentiseconds + remainingCentiseconds) + ";\n");
             writer.flush();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot reach the watchdog process pid=" + process.pid(), e);

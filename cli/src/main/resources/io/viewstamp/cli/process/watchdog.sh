@@ -1,28 +1,57 @@
-# Kills the process group $1 and the descendants of its leader when standard input ends, or when the
-# latest deadline on it passes. A deadline is one line: a value of /proc/uptime in centiseconds.
+# Kills a command's processes when standard input ends, or when the latest deadline on it passes.
+# A deadline is one line: a value of /proc/uptime in centiseconds, and a semicolon.
+#
+# Arguments: the command's session id, the soft RLIMIT_LOCKS that marks its processes, and the pid of the JVM.
+session_id=$1 marker=$2 jvm_pid=$3
+stopped=()
 
-kill_descendants() {
+stop_children() {
   local list children child
   for list in /proc/"$1"/task/*/children; do
     children=()
     read -r -a children <"$list"
     for child in "${children[@]}"; do
-      kill -STOP "$child"
-      kill_descendants "$child"
-      kill -KILL "$child"
+      stop_tree "$child"
     done
   done
 }
 
-read -r deadline
-while [[ -n $deadline ]]; do
-  read -r uptime _ </proc/uptime
+# A stopped process cannot fork, and its children keep their parent.
+stop_tree() {
+  (($1 != $$)) && [[ -z ${stopped[$1]:-} ]] || return
+  kill -STOP "$1" && stopped[$1]=$1
+  stop_children "$1"
+}
+
+# stop_matching FILE PATTERN stops the tree of each process whose /proc/PID/FILE matches.
+stop_matching() {
+  local file
+  for file in $(LC_ALL=C grep -lsE "$2" /proc/[0-9]*/"$1"); do
+    stop_tree "${file//[^0-9]/}"
+  done
+}
+
+IFS=';' read -r deadline _
+buffer=
+while read -r uptime _ </proc/uptime; do
   remaining=$((deadline - 10#${uptime/./}))
   ((remaining > 0)) || break
-  printf -v timeout '%d.%02d' $((remaining / 100)) $((remaining % 100))
-  read -r -t "$timeout" deadline || break
+  # The timeout of read does not count a suspension of the host, so it is at most 50 ms.
+  # It can interrupt a line, even after the line's last character.
+  input=
+  read -r -t "0.0$((remaining < 5 ? remaining : 5))" input || (($? > 128)) || break
+  buffer+=$input
+  [[ $buffer != *';' ]] || deadline=${buffer%;} buffer=
 done
 
-kill -STOP -- "-$1"
-kill_descendants "$1"
-kill -KILL -- "-$1"
+kill -STOP -- "-$session_id"
+# While the JVM exists, it is the parent of this script and of every orphan.
+read -r _ _ _ parent_pid _ </proc/$$/stat
+((parent_pid != jvm_pid)) || stop_children "$jvm_pid"
+previous_count=-1
+while ((${#stopped[@]} > previous_count)); do
+  previous_count=${#stopped[@]}
+  stop_matching limits "^Max file locks +$marker "
+  stop_matching stat "\) . [0-9]+ [0-9]+ $session_id [^)]*$"
+done
+kill -KILL -- "-$session_id" "${stopped[@]}"

@@ -71,8 +71,9 @@ final class DefaultLeadership implements Leadership {
     @Override
     public long getDeadlineNanos() {
         long deadlineNanos = session.getDeadlineNanos();
-        return context.getCore()
+        long loopNanos = context.getCore()
                 .toLoopNanos(isLeader() ? deadlineNanos : getLoss().timeNanos());
+        return context.getCore().getLoop().toSystemNanos(loopNanos);
     }
 
     @Override

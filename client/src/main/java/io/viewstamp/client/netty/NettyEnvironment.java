@@ -8,26 +8,29 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.ScheduledFuture;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.HostAndPort;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** The loop and the transport of one client, both on the same Netty event loop. */
 public final class NettyEnvironment implements ClientLoop, Transport {
     private static final boolean EPOLL_AVAILABLE = detectEpoll();
 
+    private final BootClock clock;
     private final EventLoop eventLoop;
     private final ChannelFactory<Channel> channelFactory;
     private final BiConsumer<Channel, String> channelInitializer;
 
     /** With a null {@code group}, uses daemon threads that all such clients share. */
     public NettyEnvironment(@Nullable EventLoopGroup group, BiConsumer<Channel, String> channelInitializer) {
+        this(group, channelInitializer, BootClock.SYSTEM);
+    }
+
+    NettyEnvironment(@Nullable EventLoopGroup group, BiConsumer<Channel, String> channelInitializer, BootClock clock) {
+        this.clock = clock;
         this.eventLoop = (group == null ? DefaultGroup.INSTANCE : group).next();
         this.channelFactory = EPOLL_AVAILABLE && EpollSupport.isEpollLoop(eventLoop)
                 ? EpollSupport::createChannel
@@ -38,7 +41,12 @@ public final class NettyEnvironment implements ClientLoop, Transport {
 
     @Override
     public long nanoTime() {
-        return System.nanoTime();
+        return clock.getNanos();
+    }
+
+    @Override
+    public long toSystemNanos(long loopNanos) {
+        return loopNanos - clock.getSuspendedNanos();
     }
 
     @Override
@@ -48,8 +56,7 @@ public final class NettyEnvironment implements ClientLoop, Transport {
 
     @Override
     public Timer schedule(Runnable task, long delayNanos) {
-        ScheduledFuture<?> future = eventLoop.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
-        return () -> future.cancel(false);
+        return LoopTimers.getInstance(eventLoop, clock).scheduleTask(task, delayNanos);
     }
 
     @Override
@@ -60,15 +67,6 @@ public final class NettyEnvironment implements ClientLoop, Transport {
         eventLoop.execute(
                 () -> connection.open(target, channelFactory, channel -> channelInitializer.accept(channel, address)));
         return connection;
-    }
-
-    /** Netty would store the exception of a scheduled task in a future that nobody reads. */
-    private static void runLogged(Runnable task) {
-        try {
-            task.run();
-        } catch (RuntimeException e) {
-            LoggerFactory.getLogger(NettyEnvironment.class).error("client timer failed", e);
-        }
     }
 
     private static boolean detectEpoll() {

@@ -2,8 +2,13 @@ package io.viewstamp.client.spi;
 
 /** The clock and the single thread on which all state of one client changes. */
 public interface ClientLoop {
-    /** Returns monotonic time. Callable from any thread. */
+    /** Returns monotonic time, which includes suspensions of the host. Callable from any thread. */
     long nanoTime();
+
+    /** Converts a {@link #nanoTime} value to the scale of {@link System#nanoTime}. Callable from any thread. */
+    default long toSystemNanos(long loopNanos) {
+        return loopNanos;
+    }
 
     /** Queues {@code task} in FIFO order; never runs it inside this call. Callable from any thread. */
     void execute(Runnable task);

@@ -64,8 +64,26 @@ final class CommandRunner implements AutoCloseable {
 
     /** The process is killed by {@link #close()}. */
     Process startProcess(String... arguments) {
-        ProcessBuilder builder =
-                new ProcessBuilder(ChildProcesses.buildViewstampCommand("client", List.of(), List.of(arguments)));
+        return startProcess(
+                new ProcessBuilder(ChildProcesses.buildViewstampCommand("client", List.of(), List.of(arguments))));
+    }
+
+    /** Starts the JVM as bin/viewstamp does, but on this JVM's class path. bash expands shellArguments. */
+    Process startThroughLauncher(Map<String, String> localeVariables, String shellArguments) {
+        String script = """
+                root=..
+                source $root/bin/lib/launcher.sh
+                JAVA_HOME=$0 class_path=$1 build_directory=$root/cli/src/main/resources/jvm
+                load_class_path() { :; }
+                exec_java client cli io.viewstamp.cli.Main\s""" + shellArguments;
+        ProcessBuilder builder = new ProcessBuilder(
+                "bash", "-c", script, System.getProperty("java.home"), System.getProperty("java.class.path"));
+        builder.environment().keySet().removeIf(name -> name.startsWith("LC_") || name.startsWith("LANG"));
+        builder.environment().putAll(localeVariables);
+        return startProcess(builder);
+    }
+
+    private Process startProcess(ProcessBuilder builder) {
         builder.environment().putAll(environment);
         Process process = ChildProcesses.start(builder.redirectError(ProcessBuilder.Redirect.INHERIT));
         processes.add(process);

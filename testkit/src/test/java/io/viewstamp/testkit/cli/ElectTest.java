@@ -12,18 +12,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ElectTest {
-    /** Prints its own pid, a child's, and that of a child in another session. All ignore SIGTERM. */
-    private static final String PROCESS_TREE =
-            "trap '' TERM; sleep 600 & child=$!; setsid sleep 600 & echo $$ $child $!; wait";
+    /**
+     * Prints its own pid, a child's, that of a child in another session, that of an orphan in another process group
+     * that has reset its limits, and that of a daemon with an empty environment. All ignore SIGTERM.
+     */
+    private static final String PROCESS_TREE = """
+            trap '' TERM
+            orphan=$(bash -c 'ulimit -S -x hard; set -m; sleep 600 >/dev/null & echo $!')
+            daemon=$(setsid env -i sh -c 'sleep 600 >/dev/null & echo $!')
+            sleep 600 & child=$!
+            setsid sleep 600 & echo $$ $child $! $orphan $daemon
+            wait
+            """;
 
     private static LocalCluster cluster;
     private final CommandRunner cli = new CommandRunner(cluster.getEndpoints());
@@ -82,6 +94,30 @@ class ElectTest {
 
         assertThat(elect.waitFor()).isEqualTo(7);
         assertThat(orphan).noneMatch(ElectTest::isRunning);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LC_ALL,C", "LC_ALL,xx_XX.UTF-8", "LANG,xx_XX.UTF-8"})
+    void localeChangesNeitherTheElectionNorTheCommand(String variable, String locale) throws Exception {
+        Process elect = cli.startThroughLauncher(
+                Map.of(variable, locale, "LANGUAGE", "de"),
+                "elect $'m\\xc3\\xbcnchen' --value me -- sh -c 'echo $0 $LC_ALL$LC_CTYPE$LANG $LANGUAGE; cat'"
+                        + " $'k\\xc3\\xb6ln'");
+
+        assertThat(CommandRunner.readLine(elect)).isEqualTo("köln " + locale + " de");
+        assertThat(cli.run("leader münchen").getText()).endsWith("\tme");
+        elect.getOutputStream().close();
+        assertThat(elect.waitFor()).isZero();
+    }
+
+    @Test
+    void argumentThatIsNotUtf8IsRefusedButAReplacementCharacterIsAccepted() throws Exception {
+        assertThat(cli.startThroughLauncher(Map.of(), "elect $'m\\xfcnchen' -- true")
+                        .waitFor())
+                .isEqualTo(2);
+        assertThat(cli.startThroughLauncher(Map.of(), "elect $'\\xef\\xbf\\xbd' -- true")
+                        .waitFor())
+                .isZero();
     }
 
     @Test
