@@ -9,5 +9,10 @@ public enum LossReason {
     /** No renewal was acknowledged before the leadership deadline. */
     DEADLINE_PASSED,
     /** The session expired or was revoked, or its namespace was deleted or replaced. */
-    SESSION_ENDED
+    SESSION_ENDED;
+
+    /** True if the holder gives the grant up itself, so that no successor exists yet. False if the grant was lost. */
+    public boolean isHandoff() {
+        return this == RESIGNED || this == RELEASE_REQUESTED;
+    }
 }

@@ -44,15 +44,34 @@ public interface Session extends AutoCloseable {
         return Blocking.call(() -> tryCampaignAsync(election, ByteString.copyFromUtf8(value), timeout));
     }
 
-    /** Joins a set of {@code shardCount} shards. {@code listener} may run before the future completes. */
+    /**
+     * Joins a set of {@code shardCount} shards. {@code listener} may run before the future completes. By default its
+     * callbacks for different shards run in parallel.
+     */
     CompletableFuture<ShardMembership> joinShardSetAsync(
-            String shardSet, int shardCount, String workerName, ShardListener listener);
+            String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener);
+
+    default ShardMembership joinShardSet(
+            String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener) {
+        return Blocking.call(() -> joinShardSetAsync(shardSet, shardCount, workerName, options, listener));
+    }
+
+    /** Joins with the default options, except that the callbacks of {@code listener} run one at a time. */
+    default CompletableFuture<ShardMembership> joinShardSetAsync(
+            String shardSet, int shardCount, String workerName, ShardListener listener) {
+        return joinShardSetAsync(
+                shardSet, shardCount, workerName, ShardOptions.defaults().withParallelCallbacks(false), listener);
+    }
 
     default ShardMembership joinShardSet(String shardSet, int shardCount, String workerName, ShardListener listener) {
         return Blocking.call(() -> joinShardSetAsync(shardSet, shardCount, workerName, listener));
     }
 
-    /** Stops leading, waits for {@link ShardListener#onReleased} of each shard, then ends the session. */
+    /**
+     * Stops leading, waits for {@link ShardListener#onReleased} of each shard, then ends the session. It waits for the
+     * callbacks also if the session has already ended. The release timeout limits that wait, and the client's timeout
+     * starts after it.
+     */
     CompletableFuture<Void> closeAsync();
 
     /** Like {@link #closeAsync}, but ignores an unreachable cluster, where the session expires by itself. */

@@ -1,13 +1,24 @@
 package io.viewstamp.client;
 
-/** Starts and stops work on shards. Calls are serial, and alternate for each shard. */
+/**
+ * Starts and stops work on shards. Implement {@link #onAcquired} and one of the two {@code onReleased} methods.
+ *
+ * <p>The calls for one shard alternate and never overlap. Within a client that also holds across memberships and
+ * sessions that have the same listener or the same worker name. Calls for different shards run in parallel if the set
+ * was joined with {@link ShardOptions}, and otherwise one at a time.
+ */
 public interface ShardListener {
-    /** Starts work on {@code shard}. Return promptly: later callbacks wait. If it throws, the shard is released 1 s later. */
+    /** Starts work on {@code shard}. If it throws, {@code onReleased} follows and the shard is given up. */
     void onAcquired(int shard, long token);
 
     /**
-     * Stops work on {@code shard}. In a handoff the grant stays current, and fenced writes succeed, until this
-     * returns. Also called at the leadership deadline and when the session ends.
+     * Stops work on {@code shard}. If {@link LossReason#isHandoff}, the grant stays current, and fenced writes succeed,
+     * until this returns or the release timeout elapses. Otherwise another worker may already own the shard.
      */
-    void onReleased(int shard);
+    default void onReleased(int shard, LossReason reason) {
+        onReleased(shard);
+    }
+
+    /** Like {@link #onReleased(int, LossReason)}, for a listener that needs no reason. */
+    default void onReleased(int shard) {}
 }

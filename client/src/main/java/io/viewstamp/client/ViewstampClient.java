@@ -19,7 +19,10 @@ public interface ViewstampClient extends AutoCloseable {
 
     Admin getAdmin();
 
-    /** Closes the sessions, so that successors are granted at once, and then the connections. Never fails. */
+    /**
+     * Waits for the listeners to release their shards, closes the sessions, so that successors are granted at once, and
+     * then the connections. Never fails.
+     */
     CompletableFuture<Void> closeAsync();
 
     @Override

@@ -24,6 +24,9 @@ final class ClientContext {
     /** Paused or throttled streams, which have no call for the core to fail when it closes. Confined to the loop. */
     private final Set<ResumableStream<?>> suspendedStreams = new LinkedHashSet<>();
 
+    private final ShardRegistry shardRegistry = new ShardRegistry(this);
+    private volatile boolean refusesNewSessions;
+
     ClientContext(ClientCore core, @Nullable Executor callbackExecutor) {
         this.core = core;
         this.futureExecutor = callbackExecutor == null ? DefaultPools.FUTURES : addFallback(callbackExecutor);
@@ -32,6 +35,19 @@ final class ClientContext {
 
     ClientCore getCore() {
         return core;
+    }
+
+    /** A session that is opened while the client closes would be granted shards and then abandon them. */
+    void refuseNewSessions() {
+        refusesNewSessions = true;
+    }
+
+    boolean refusesNewSessions() {
+        return refusesNewSessions;
+    }
+
+    ShardRegistry getShardRegistry() {
+        return shardRegistry;
     }
 
     long getNowNanos() {
@@ -77,19 +93,41 @@ final class ClientContext {
      */
     VoidFuture runWithTimeout(String description, long timeoutNanos, Supplier<Signal> operation) {
         VoidFuture future = new VoidFuture(getResultExecutor());
+        runOnLoop(() -> finishWithTimeout(future, description, timeoutNanos, operation.get()));
+        return future;
+    }
+
+    /**
+     * Like {@link #runWithTimeout}, for an operation that releases shards. The future also waits for the signal from
+     * {@code shardsStopped}, and the timeout starts there.
+     */
+    VoidFuture runRelease(
+            String description, long timeoutNanos, Supplier<Signal> operation, Supplier<Signal> shardsStopped) {
+        VoidFuture future = new VoidFuture(getResultExecutor());
+        Supplier<Signal> awaited = skipInsideCallback(shardsStopped);
         runOnLoop(() -> {
-            ClientLoop.Timer timer = core.getLoop()
-                    .schedule(
-                            () -> future.fail(Failures.create(
-                                    FailureCode.OUTCOME_UNKNOWN,
-                                    "timeout elapsed before " + description + " was confirmed")),
-                            timeoutNanos);
-            operation.get().addListener(failure -> {
-                timer.cancel();
-                future.finish(failure);
-            });
+            Signal done = operation.get();
+            awaited.get().addListener(failure -> finishWithTimeout(future, description, timeoutNanos, done));
         });
         return future;
+    }
+
+    /** Returns {@code shardsStopped}, unless the calling thread is a shard callback that would wait for itself. */
+    static Supplier<Signal> skipInsideCallback(Supplier<Signal> shardsStopped) {
+        return ShardHolder.isCallbackBlocking() ? () -> Signal.allOf(List.of()) : shardsStopped;
+    }
+
+    private void finishWithTimeout(VoidFuture future, String description, long timeoutNanos, Signal done) {
+        ClientLoop.Timer timer = core.getLoop()
+                .schedule(
+                        () -> future.fail(Failures.create(
+                                FailureCode.OUTCOME_UNKNOWN,
+                                "timeout elapsed before " + description + " was confirmed")),
+                        timeoutNanos);
+        done.addListener(failure -> {
+            timer.cancel();
+            future.finish(failure);
+        });
     }
 
     /** A callback must run even if the application has shut its executor down, or its caller would wait forever. */

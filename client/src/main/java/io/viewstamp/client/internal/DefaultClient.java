@@ -12,7 +12,7 @@ import io.viewstamp.client.spi.ClientLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the namespace handles and closes them in order. */
@@ -53,24 +53,14 @@ public final class DefaultClient implements ViewstampClient {
     @Override
     public CompletableFuture<Void> closeAsync() {
         VoidFuture future = new VoidFuture(context.getResultExecutor());
+        Supplier<Signal> shardsStopped =
+                ClientContext.skipInsideCallback(context.getShardRegistry()::createStoppedSignal);
         context.runOnLoop(() -> {
-            ClientLoop.Timer timer = context.getCore()
-                    .getLoop()
-                    .schedule(() -> shutDown(false), Math.min(timeoutNanos, CLOSE_TIMEOUT_NANOS));
-            List<DefaultSession> sessions = listSessions();
-            AtomicInteger remainingCount = new AtomicInteger(sessions.size() + 1);
-            Runnable countDown = () -> {
-                if (remainingCount.decrementAndGet() == 0) {
-                    // A separate task, because a session's last completion runs inside the core.
-                    context.runOnLoop(() -> shutDown(true));
-                }
-            };
-            sessions.forEach(session -> session.startClose().addListener(failure -> countDown.run()));
-            countDown.run();
-            closed.addListener(failure -> {
-                timer.cancel();
-                future.finish(null);
-            });
+            context.refuseNewSessions();
+            Signal sessionsEnded = Signal.allOf(
+                    listSessions().stream().map(DefaultSession::startClose).toList());
+            shardsStopped.get().addListener(failure -> shutDownAfter(sessionsEnded));
+            closed.addListener(failure -> future.finish(null));
         });
         return future;
     }
@@ -84,6 +74,15 @@ public final class DefaultClient implements ViewstampClient {
         return namespaces.listHandles().stream()
                 .flatMap(namespace -> namespace.getSessionKeeper().listSessions().stream())
                 .toList();
+    }
+
+    private void shutDownAfter(Signal sessionsEnded) {
+        ClientLoop.Timer timer = context.getCore()
+                .getLoop()
+                .schedule(() -> shutDown(false), Math.min(timeoutNanos, CLOSE_TIMEOUT_NANOS));
+        // A separate task, because a session's last completion runs inside the core.
+        sessionsEnded.addListener(failure -> context.runOnLoop(() -> shutDown(true)));
+        closed.addListener(failure -> timer.cancel());
     }
 
     private void shutDown(boolean unregister) {

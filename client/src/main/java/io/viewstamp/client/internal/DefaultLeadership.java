@@ -20,8 +20,14 @@ import org.slf4j.LoggerFactory;
 final class DefaultLeadership implements Leadership {
     /** The candidacy or shard membership that received the grant. */
     interface Holder {
+        /** Runs on the loop, before the loss callbacks are queued. */
+        default void onLoss() {}
+
         /** Runs on the listener executor, after the loss callbacks. */
-        default void stopWork() {}
+        default void stopWork(LossReason reason) {}
+
+        /** Runs on the loop after {@link #stopWork}, also if the release has started without waiting for it. */
+        default void onWorkStopped() {}
 
         /** Runs on the loop once the application has stopped; must cause {@code released} to fire. */
         void release(Signal released);
@@ -152,16 +158,23 @@ final class DefaultLeadership implements Leadership {
             lossCallbacks = null;
         }
         if (callbacks != null) {
+            holder.onLoss();
             listenerExecutor.execute(() -> {
                 callbacks.forEach(callback -> SerialExecutor.runListener(
                         () -> callback.accept(getLoss().reason())));
-                SerialExecutor.runListener(holder::stopWork);
-                context.runOnLoop(this::startRelease);
+                SerialExecutor.runListener(() -> holder.stopWork(getLoss().reason()));
+                context.runOnLoop(this::finishWork);
             });
         }
     }
 
-    private void startRelease() {
+    void finishWork() {
+        holder.onWorkStopped();
+        startRelease();
+    }
+
+    /** Requires that the leadership has been lost. */
+    void startRelease() {
         if (!releaseStarted) {
             releaseStarted = true;
             holder.release(released);

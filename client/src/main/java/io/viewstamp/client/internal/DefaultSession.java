@@ -6,6 +6,7 @@ import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.core.Call;
 import io.viewstamp.client.core.Completion;
 import io.viewstamp.client.core.Durations;
@@ -63,12 +64,8 @@ final class DefaultSession implements Session {
     private volatile long deadlineNanos;
     private @Nullable Call grantStream;
 
-    /** Shards for which the application's onReleased has not returned. */
-    private int runningShardCount;
-
-    private boolean closing;
     private boolean closeSent;
-    private boolean hasEnded;
+    private volatile boolean hasEnded;
 
     DefaultSession(DefaultRawNamespace namespace, SessionKeeper keeper, SessionInfo info, long firstSendNanos) {
         this.namespace = namespace;
@@ -137,7 +134,7 @@ final class DefaultSession implements Session {
 
     @Override
     public CompletableFuture<ShardMembership> joinShardSetAsync(
-            String shardSet, int shardCount, String workerName, ShardListener listener) {
+            String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener) {
         Command join = Command.newBuilder()
                 .setJoinShardSet(JoinShardSetRequest.newBuilder()
                         .setShardSet(shardSet)
@@ -145,7 +142,7 @@ final class DefaultSession implements Session {
                         .setSession(reference)
                         .setValue(ByteString.copyFromUtf8(workerName)))
                 .build();
-        DefaultShardMembership membership = new DefaultShardMembership(this, join, listener);
+        DefaultShardMembership membership = new DefaultShardMembership(this, join, options, listener);
         VoidFuture joined = runWithTimeout("joining shard set '" + shardSet + "'", () -> {
             DefaultShardMembership previous = memberships.get(shardSet);
             if (previous != null && !previous.isLeaving()) {
@@ -165,7 +162,8 @@ final class DefaultSession implements Session {
     @Override
     public CompletableFuture<Void> closeAsync() {
         stopReason.compareAndSet(null, LossReason.RESIGNED);
-        return runWithTimeout("closing session " + getId(), this::startClose);
+        return context.runRelease(
+                "closing session " + getId(), namespace.getTimeoutNanos(), this::startClose, this::createStoppedSignal);
     }
 
     DefaultRawNamespace getNamespace() {
@@ -201,6 +199,15 @@ final class DefaultSession implements Session {
     LossReason findLossReason(long nowNanos) {
         LossReason reason = stopReason.get();
         return reason == null && nowNanos >= deadlineNanos ? LossReason.DEADLINE_PASSED : reason;
+    }
+
+    /** Returns why the cluster may have ended this session's grants, or null. Callable from any thread. */
+    @Nullable
+    LossReason findExpiryReason() {
+        if (hasEnded) {
+            return LossReason.SESSION_ENDED;
+        }
+        return context.getNowNanos() >= deadlineNanos ? LossReason.DEADLINE_PASSED : null;
     }
 
     boolean canLead() {
@@ -303,20 +310,10 @@ final class DefaultSession implements Session {
         }
     }
 
-    void onShardStarted() {
-        runningShardCount++;
-    }
-
-    void onShardStopped() {
-        runningShardCount--;
-        sendCloseIfStopped();
-    }
-
     /** Stops leading; renewals continue until the application has released its shards. */
     Signal startClose() {
-        closing = true;
         stopLeading(LossReason.RESIGNED);
-        sendCloseIfStopped();
+        createStoppedSignal().addListener(failure -> sendClose());
         return ended;
     }
 
@@ -392,8 +389,14 @@ final class DefaultSession implements Session {
         }
     }
 
-    private void sendCloseIfStopped() {
-        if (closing && !closeSent && !hasEnded && runningShardCount == 0) {
+    private Signal createStoppedSignal() {
+        return Signal.allOf(memberships.values().stream()
+                .map(DefaultShardMembership::createStoppedSignal)
+                .toList());
+    }
+
+    private void sendClose() {
+        if (!closeSent && !hasEnded) {
             closeSent = true;
             Completion completion = Completion.of(
                     response -> end(LossReason.RESIGNED, null), failure -> end(LossReason.RESIGNED, failure));

@@ -5,21 +5,25 @@ import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.core.Durations;
-import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.LeaveShardSetRequest;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +35,16 @@ final class DefaultShardMembership implements ShardMembership {
     private final Command joinCommand;
     private final String shardSet;
     private final ShardListener listener;
-    private final SerialExecutor listenerExecutor;
+    private final ShardRegistry.SetId setId;
+    private final ShardOptions options;
     private final Signal joined = new Signal();
     private final Signal left = new Signal();
 
-    /** The grants that have been handed to the application and not yet released. Read by any thread. */
-    private final Map<Integer, DefaultLeadership> ownerships = new ConcurrentSkipListMap<>();
+    /** The grants that have been handed to the application and not yet released. */
+    private final Set<ShardHolder> runningHolders = new LinkedHashSet<>();
+
+    /** The latest of those for each shard. Read by any thread. */
+    private final Map<Integer, ShardHolder> holders = new ConcurrentSkipListMap<>();
 
     /** Tokens that arrived while the session's deadline had passed, by shard. */
     private final NavigableMap<Integer, Long> undeliveredTokens = new TreeMap<>();
@@ -46,37 +54,102 @@ final class DefaultShardMembership implements ShardMembership {
     /** Grants up to this revision belong to an earlier membership of the session. */
     private long tokenFloor;
 
-    private int runningShardCount;
+    /** Fires when the shards of the session's earlier memberships in this set have stopped. */
+    private Signal previousStopped = Signal.allOf(List.of());
+
     private boolean joinSent;
     private boolean isMember;
     private boolean leaving;
     private boolean leaveSent;
 
-    DefaultShardMembership(DefaultSession session, Command joinCommand, ShardListener listener) {
+    DefaultShardMembership(DefaultSession session, Command joinCommand, ShardOptions options, ShardListener listener) {
+        checkListener(listener);
         this.session = session;
         this.joinCommand = joinCommand;
         this.shardSet = joinCommand.getJoinShardSet().getShardSet();
         this.listener = listener;
-        this.listenerExecutor = session.getContext().createSerialExecutor();
+        this.setId = new ShardRegistry.SetId(session.getNamespace().getChannel().getName(), shardSet);
+        this.options = options;
     }
 
     @Override
     public Optional<Leadership> getOwnership(int shard) {
-        return Optional.<Leadership>ofNullable(ownerships.get(shard)).filter(Leadership::isLeader);
+        return Optional.ofNullable(holders.get(shard))
+                .filter(ShardHolder::isOwner)
+                .map(ShardHolder::getOwnership);
     }
 
     @Override
     public List<Integer> getOwnedShards() {
-        return ownerships.keySet().stream().filter(this::isOwner).toList();
+        return holders.keySet().stream().filter(this::isOwner).toList();
     }
 
     @Override
     public CompletableFuture<Void> leaveAsync() {
         // The leave is queued before the losses, so that it replaces their individual resignations.
-        CompletableFuture<Void> future =
-                session.runWithTimeout("leaving shard set '" + shardSet + "'", this::startLeave);
-        ownerships.values().forEach(ownership -> ownership.requestLoss(LossReason.RESIGNED));
+        CompletableFuture<Void> future = session.getContext()
+                .runRelease(
+                        "leaving shard set '" + shardSet + "'",
+                        session.getNamespace().getTimeoutNanos(),
+                        this::startLeave,
+                        this::createStoppedSignal);
+        holders.values().forEach(holder -> holder.getOwnership().requestLoss(LossReason.RESIGNED));
         return future;
+    }
+
+    DefaultSession getSession() {
+        return session;
+    }
+
+    ShardRegistry.SetId getSetId() {
+        return setId;
+    }
+
+    ShardOptions getOptions() {
+        return options;
+    }
+
+    ShardListener getListener() {
+        return listener;
+    }
+
+    /** True if the callbacks of both memberships may act on the same state of the application. */
+    @SuppressWarnings("ReferenceEquality") // Two equal listeners can be different workers.
+    boolean isSameWorker(DefaultShardMembership other) {
+        return listener == other.listener
+                || joinCommand
+                        .getJoinShardSet()
+                        .getValue()
+                        .equals(other.joinCommand.getJoinShardSet().getValue());
+    }
+
+    /** Returns a signal that fires once every present grant is released by the listener or has timed out. */
+    Signal createStoppedSignal() {
+        return Signal.allOf(Stream.concat(
+                        Stream.of(previousStopped), runningHolders.stream().map(ShardHolder::getStopped))
+                .toList());
+    }
+
+    /** Gives up a shard on which work cannot start. */
+    void declineShard(ShardHolder holder) {
+        // Delayed, because the set is likely to grant the shard to this worker again.
+        session.getContext()
+                .getCore()
+                .getLoop()
+                .schedule(() -> holder.getOwnership().lose(LossReason.RESIGNED), Durations.SECOND_NANOS);
+    }
+
+    /** Ends a grant whose work has stopped, and fires {@code released} when the cluster has confirmed that. */
+    void releaseShard(ShardHolder holder, Signal released) {
+        holders.remove(holder.getShard(), holder);
+        runningHolders.remove(holder);
+        if (leaving) {
+            left.addListener(released::fire);
+            sendLeaveIfStopped();
+        } else {
+            FencingToken token = holder.getOwnership().getFencingToken();
+            session.resign(token.election(), token.token(), released);
+        }
     }
 
     boolean isLeaving() {
@@ -87,6 +160,7 @@ final class DefaultShardMembership implements ShardMembership {
         if (previous == null) {
             sendJoin();
         } else {
+            previousStopped = previous.createStoppedSignal();
             previous.left.addListener(failure -> {
                 tokenFloor = previous.tokenFloor;
                 sendJoin();
@@ -120,7 +194,8 @@ final class DefaultShardMembership implements ShardMembership {
                 || shard >= joinCommand.getJoinShardSet().getShardCount()) {
             return;
         }
-        DefaultLeadership ownership = ownerships.get(shard);
+        ShardHolder holder = holders.get(shard);
+        DefaultLeadership ownership = holder == null ? null : holder.getOwnership();
         if (token > highestToken) {
             highestTokens.put(shard, token);
             undeliveredTokens.put(shard, token);
@@ -137,12 +212,15 @@ final class DefaultShardMembership implements ShardMembership {
     void deliverGrants() {
         while (!undeliveredTokens.isEmpty() && !leaving && session.canLead()) {
             Map.Entry<Integer, Long> grant = Objects.requireNonNull(undeliveredTokens.pollFirstEntry());
-            new ShardHolder(grant.getKey(), grant.getValue()).startWork();
+            ShardHolder holder = new ShardHolder(this, grant.getKey(), grant.getValue());
+            holders.put(grant.getKey(), holder);
+            runningHolders.add(holder);
+            holder.startWork();
         }
     }
 
     void loseShards(LossReason reason) {
-        ownerships.values().forEach(ownership -> ownership.lose(reason));
+        holders.values().forEach(holder -> holder.getOwnership().lose(reason));
     }
 
     private void sendJoin() {
@@ -163,7 +241,7 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     private void sendLeaveIfStopped() {
-        if (leaving && isMember && !leaveSent && runningShardCount == 0) {
+        if (leaving && isMember && !leaveSent && runningHolders.isEmpty()) {
             leaveSent = true;
             LeaveShardSetRequest.Builder request =
                     LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
@@ -172,59 +250,15 @@ final class DefaultShardMembership implements ShardMembership {
         }
     }
 
-    /** Runs the listener for one grant. */
-    private final class ShardHolder implements DefaultLeadership.Holder {
-        private final int shard;
-        private final DefaultLeadership ownership;
-
-        /** Used only by the listener executor. */
-        private boolean workStarted;
-
-        ShardHolder(int shard, long token) {
-            this.shard = shard;
-            this.ownership = new DefaultLeadership(
-                    session, FencingToken.forShard(shardSet, shard, token), listenerExecutor, this);
-        }
-
-        void startWork() {
-            ownerships.put(shard, ownership);
-            runningShardCount++;
-            session.onShardStarted();
-            listenerExecutor.execute(() -> {
-                workStarted = ownership.isLeader();
-                if (workStarted
-                        && !SerialExecutor.runListener(() -> listener.onAcquired(shard, ownership.getToken()))) {
-                    // Delayed, because the set is likely to grant the shard to this worker again.
-                    ClientLoop loop = session.getContext().getCore().getLoop();
-                    loop.execute(
-                            () -> loop.schedule(() -> ownership.lose(LossReason.RESIGNED), Durations.SECOND_NANOS));
-                }
-            });
-        }
-
-        @Override
-        public void stopWork() {
-            if (workStarted) {
-                listener.onReleased(shard);
-            }
-        }
-
-        @Override
-        public void release(Signal released) {
-            ownerships.remove(shard, ownership);
-            runningShardCount--;
-            if (leaving) {
-                left.addListener(released::fire);
-                sendLeaveIfStopped();
-            } else {
-                session.resign(ownership.getFencingToken().election(), ownership.getToken(), released);
-            }
-            session.onShardStopped();
-        }
-
-        @Override
-        public boolean resignsImmediately() {
-            return false;
+    /** Both forms of onReleased have a default, so the compiler cannot require one. */
+    private static void checkListener(ShardListener listener) {
+        if (Arrays.stream(listener.getClass().getMethods())
+                        .filter(method -> method.getName().equals("onReleased")
+                                && method.getDeclaringClass() == ShardListener.class)
+                        .count()
+                == 2) {
+            throw new IllegalArgumentException(
+                    "listener=" + listener.getClass().getName() + " implements neither onReleased method");
         }
     }
 }

@@ -6,6 +6,7 @@ import io.viewstamp.client.core.Alarm;
 import io.viewstamp.client.core.Call;
 import io.viewstamp.client.core.Completion;
 import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.Failures;
 import io.viewstamp.client.core.NamespaceChannel;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.OpenSessionRequest;
@@ -49,6 +50,10 @@ final class SessionKeeper {
     /** Callable from any thread. */
     CompletableFuture<Session> openSession(DefaultRawNamespace namespace, long ttlMillis) {
         ClientFuture<Session> future = new ClientFuture<>(context.getResultExecutor());
+        if (context.refusesNewSessions()) {
+            future.fail(Failures.CLIENT_CLOSED);
+            return future;
+        }
         // A retry may return the stored result of the first attempt, so the TTL counts from before that attempt.
         long firstSendNanos = context.getNowNanos();
         Command command = Command.newBuilder()
@@ -63,6 +68,9 @@ final class SessionKeeper {
                     schedules.put(session, new Schedule());
                     scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
                     future.runOnFailure(() -> context.runOnLoop(session::startClose));
+                    if (context.refusesNewSessions()) {
+                        session.startClose();
+                    }
                     future.succeed(session);
                 },
                 future::fail);

@@ -3,6 +3,7 @@ package io.viewstamp.client.internal;
 import io.viewstamp.protocol.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,20 @@ final class Signal {
     private final List<Consumer<@Nullable Failure>> listeners = new ArrayList<>(0);
     private boolean fired;
     private @Nullable Failure failure;
+
+    /** Returns a signal that fires, without a failure, once all of {@code signals} have fired. */
+    static Signal allOf(List<Signal> signals) {
+        Signal all = new Signal();
+        AtomicInteger remainingCount = new AtomicInteger(signals.size() + 1);
+        Consumer<@Nullable Failure> countDown = failure -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                all.fire(null);
+            }
+        };
+        signals.forEach(signal -> signal.addListener(countDown));
+        countDown.accept(null);
+        return all;
+    }
 
     /** Runs {@code listener} when the signal fires, or now if it has. Listeners run in the order of addition. */
     void addListener(Consumer<@Nullable Failure> listener) {

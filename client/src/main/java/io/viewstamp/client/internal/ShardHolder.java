@@ -1,0 +1,223 @@
+package io.viewstamp.client.internal;
+
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.core.Alarm;
+import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.internal.ShardRegistry.ListenerState;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the listener for one grant of a shard: {@code onAcquired} after the last callback of the worker's earlier grants
+ * of that shard, and {@code onReleased} under the release timeout. Confined to the loop, except where stated.
+ */
+final class ShardHolder implements DefaultLeadership.Holder {
+    /** How the listener handled the grant. */
+    enum Outcome {
+        RELEASED,
+        ACQUIRE_FAILED,
+        RELEASE_TIMED_OUT
+    }
+
+    private enum Phase {
+        AWAITING_PREDECESSORS,
+        QUEUED,
+        /** {@code onAcquired} has been called, so {@code onReleased} must be. */
+        ACQUIRED,
+        /** The grant ended first; the listener never learns of it. */
+        CANCELLED
+    }
+
+    private static final ThreadLocal<Boolean> IS_IN_CALLBACK = ThreadLocal.withInitial(() -> false);
+
+    private final DefaultShardMembership membership;
+    private final ClientContext context;
+    private final int shard;
+    private final boolean isSerial;
+    private final ListenerState listenerState;
+    private final SerialExecutor executor;
+    private final DefaultLeadership ownership;
+    private final Alarm releaseAlarm;
+    private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.AWAITING_PREDECESSORS);
+
+    /** Fires when the last callback has returned or the release timeout has elapsed. */
+    private final Signal stopped = new Signal();
+
+    /** {@link Durations#NEVER} while no callback of this grant runs. */
+    private volatile long callbackStartNanos = Durations.NEVER;
+
+    private Outcome outcome = Outcome.RELEASED;
+    private long lossNanos;
+
+    /** True once no callback of this grant runs or will run. */
+    private boolean isFinished;
+
+    ShardHolder(DefaultShardMembership membership, int shard, long token) {
+        this.membership = membership;
+        this.context = membership.getSession().getContext();
+        this.shard = shard;
+        this.isSerial = !membership.getOptions().hasParallelCallbacks();
+        this.listenerState =
+                context.getShardRegistry().getListenerState(membership.getSetId(), membership.getListener());
+        this.executor = isSerial ? listenerState.serialExecutor : context.createSerialExecutor();
+        this.ownership = new DefaultLeadership(
+                membership.getSession(),
+                FencingToken.forShard(membership.getSetId().shardSet(), shard, token),
+                executor,
+                this);
+        this.releaseAlarm = new Alarm(context.getCore(), this::checkReleaseTimeout);
+    }
+
+    /** True while a shard callback starts a blocking call, which therefore cannot wait for shard callbacks. */
+    static boolean isCallbackBlocking() {
+        return Blocking.isStartingCall() && IS_IN_CALLBACK.get();
+    }
+
+    DefaultShardMembership getMembership() {
+        return membership;
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    DefaultLeadership getOwnership() {
+        return ownership;
+    }
+
+    ListenerState getListenerState() {
+        return listenerState;
+    }
+
+    Signal getStopped() {
+        return stopped;
+    }
+
+    Outcome getOutcome() {
+        return outcome;
+    }
+
+    /** Callable from any thread. */
+    boolean isOwner() {
+        return phase.get() != Phase.AWAITING_PREDECESSORS && ownership.isLeader();
+    }
+
+    void startWork() {
+        List<ShardHolder> predecessors = context.getShardRegistry().addHolder(this).stream()
+                .filter(predecessor -> predecessor.membership.isSameWorker(membership))
+                .toList();
+        // This grant proves that theirs have ended, although their session's timer may not have run yet.
+        predecessors.forEach(predecessor -> predecessor.ownership.lose(LossReason.DEADLINE_PASSED));
+        Signal.allOf(predecessors.stream().map(ShardHolder::getStopped).toList())
+                .addListener(failure -> {
+                    boolean isBlocked = predecessors.stream().anyMatch(predecessor -> !predecessor.isFinished)
+                            || (isSerial && listenerState.overdueSerialCount > 0);
+                    if (isBlocked) {
+                        failAcquisition();
+                    } else if (phase.compareAndSet(Phase.AWAITING_PREDECESSORS, Phase.QUEUED)) {
+                        executor.execute(this::runOnAcquired);
+                    }
+                });
+    }
+
+    @Override
+    public void onLoss() {
+        if (phase.updateAndGet(current -> current == Phase.ACQUIRED ? current : Phase.CANCELLED) == Phase.ACQUIRED) {
+            lossNanos = context.getNowNanos();
+            releaseAlarm.wakeAt(lossNanos + getReleaseTimeoutNanos());
+        } else {
+            context.runOnLoop(ownership::finishWork);
+        }
+    }
+
+    @Override
+    public void stopWork(LossReason reason) {
+        if (phase.get() == Phase.ACQUIRED) {
+            // A handoff may have become a loss while this callback was queued.
+            LossReason expiry = reason.isHandoff() ? membership.getSession().findExpiryReason() : null;
+            runCallback(() -> membership.getListener().onReleased(shard, expiry != null ? expiry : reason));
+        }
+    }
+
+    @Override
+    public void onWorkStopped() {
+        if (!isFinished) {
+            isFinished = true;
+            releaseAlarm.cancel();
+            context.getShardRegistry().removeHolder(this);
+            if (outcome == Outcome.RELEASE_TIMED_OUT && isSerial) {
+                listenerState.overdueSerialCount--;
+            }
+        }
+    }
+
+    @Override
+    public void release(Signal released) {
+        membership.releaseShard(this, released);
+        stopped.fire(null);
+    }
+
+    @Override
+    public boolean resignsImmediately() {
+        return false;
+    }
+
+    /** Runs on the executor. */
+    private void runOnAcquired() {
+        if (ownership.isLeader()
+                && phase.compareAndSet(Phase.QUEUED, Phase.ACQUIRED)
+                && !runCallback(() -> membership.getListener().onAcquired(shard, ownership.getToken()))) {
+            context.runOnLoop(this::failAcquisition);
+        }
+    }
+
+    /** Runs on the executor. Returns false if {@code callback} threw. */
+    private boolean runCallback(Runnable callback) {
+        long nowNanos = context.getNowNanos();
+        callbackStartNanos = nowNanos;
+        listenerState.lastCallbackStartNanos = nowNanos;
+        IS_IN_CALLBACK.set(true);
+        boolean succeeded = SerialExecutor.runListener(callback);
+        IS_IN_CALLBACK.set(false);
+        callbackStartNanos = Durations.NEVER;
+        return succeeded;
+    }
+
+    private void failAcquisition() {
+        if (ownership.isLeader() && outcome == Outcome.RELEASED) {
+            outcome = Outcome.ACQUIRE_FAILED;
+            membership.declineShard(this);
+        }
+    }
+
+    /**
+     * The timeout counts from the start of the callback that delays the release. A shard that is queued behind
+     * callbacks that make progress keeps its grant, because its work has not been asked to stop.
+     */
+    private void checkReleaseTimeout() {
+        long startNanos = Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos);
+        long deadlineNanos = Math.max(lossNanos, startNanos) + getReleaseTimeoutNanos();
+        if (context.getNowNanos() < deadlineNanos) {
+            releaseAlarm.wakeAt(deadlineNanos);
+            return;
+        }
+        LoggerFactory.getLogger(ShardHolder.class)
+                .error(
+                        "giving up {}, which the listener has not released within releaseTimeout={}",
+                        ownership,
+                        membership.getOptions().getReleaseTimeout());
+        outcome = Outcome.RELEASE_TIMED_OUT;
+        if (isSerial && listenerState.overdueSerialCount++ == 0) {
+            List.copyOf(listenerState.holders).stream()
+                    .filter(holder -> holder.isSerial && holder.phase.get() == Phase.QUEUED)
+                    .forEach(ShardHolder::failAcquisition);
+        }
+        ownership.startRelease();
+    }
+
+    private long getReleaseTimeoutNanos() {
+        return membership.getOptions().getReleaseTimeout().toNanos();
+    }
+}
