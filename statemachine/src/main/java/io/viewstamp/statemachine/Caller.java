@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 
 /** One connection as the services of one event loop see it; the same instance for all its requests. */
@@ -12,4 +14,8 @@ public interface Caller {
 
     /** Returns true for a node's control plane, which may send lifecycle commands. */
     boolean isNode();
+
+    default void sendFailure(Request request, Failure failure) {
+        send(Response.newBuilder().setId(request.getId()).setFailure(failure).build());
+    }
 }

@@ -8,14 +8,32 @@ import java.util.List;
 
 /** The state machine of one replica and, while that replica is the serving primary, its request handling. */
 public interface GroupService {
+    /** Returns true for a request that uses the log or the session timers. */
+    static boolean needsPrimary(Request request) {
+        return request.hasWrite() || request.hasRenewSessions() || request.hasGetSession();
+    }
+
+    static boolean opensStream(Request request) {
+        return switch (request.getBodyCase()) {
+            case WATCH, OBSERVE_LEADER, WATCH_GRANTS -> true;
+            default -> false;
+        };
+    }
+
     /** Executes a committed command. Op-numbers increase, with gaps for the replication protocol's own entries. */
     void apply(long opNumber, byte[] command);
 
     /** The replica is primary and has executed every entry of earlier views. */
     void startServing();
 
-    /** Fails every open request and stream, and drops all state that is not replicated. */
+    /** Fails every open request that needs the primary, and drops the primary's timers. */
     void stopServing();
+
+    /** Fails every open read and stream, because this replica cannot confirm its state as current. */
+    void stopReads();
+
+    /** Returns the highest feature level that this replica has executed or, as the primary, appended. */
+    int getFeatureLevel();
 
     /** Handles a request addressed to this group; called only while serving. Invalid input gets a failure. */
     void handle(Request request, Caller caller);

@@ -3,6 +3,8 @@ package io.viewstamp.statemachine;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
@@ -18,6 +20,9 @@ public final class NamespaceService implements GroupService {
     private final NamespaceOptions options;
     private final NamespaceState state;
     private @Nullable Primary primary;
+
+    /** Null until the first read. */
+    private @Nullable Reads reads;
 
     private NamespaceService(ServiceContext context, NamespaceOptions options, NamespaceState state) {
         this.context = context;
@@ -55,6 +60,9 @@ public final class NamespaceService implements GroupService {
         } else {
             primary.apply(opNumber);
         }
+        if (reads != null) {
+            reads.onApplied();
+        }
         if (state.effects.addedHold != null) {
             state.effects.addedHold.pollTimer(context.getNanoTime());
         }
@@ -78,21 +86,51 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public void stopReads() {
+        Reads stopped = reads;
+        reads = null;
+        if (stopped != null) {
+            stopped.stop(Failure.newBuilder()
+                    .setCode(FailureCode.NOT_PRIMARY)
+                    .setMessage("this replica cannot confirm that its state is current")
+                    .setRoute(context.getRoute())
+                    .build());
+        }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return primary == null ? state.featureLevel : primary.getLoggedFeatureLevel();
+    }
+
+    @Override
     public void handle(Request request, Caller caller) {
-        requireNonNull(primary, "handle was called while not serving").handle(request, caller);
+        try {
+            RequestValidator.validate(request, caller);
+            if (GroupService.needsPrimary(request)) {
+                requireNonNull(primary, "handle was called while not serving").handle(request, caller);
+            } else {
+                if (reads == null) {
+                    reads = new Reads(context, state);
+                }
+                reads.handle(request, caller);
+            }
+        } catch (RequestException exception) {
+            caller.sendFailure(request, exception.getFailure());
+        }
     }
 
     @Override
     public void onCallerClosed(Caller caller) {
-        if (primary != null) {
-            primary.onCallerClosed(caller);
+        if (reads != null) {
+            reads.onCallerClosed(caller);
         }
     }
 
     @Override
     public void onCallerWritable(Caller caller) {
-        if (primary != null) {
-            primary.onCallerWritable(caller);
+        if (reads != null) {
+            reads.onCallerWritable(caller);
         }
     }
 
@@ -100,6 +138,9 @@ public final class NamespaceService implements GroupService {
     public void tick() {
         if (primary != null) {
             primary.tick();
+        }
+        if (reads != null) {
+            reads.tick();
         }
     }
 

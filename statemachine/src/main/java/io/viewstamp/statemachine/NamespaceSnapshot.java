@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import io.viewstamp.collections.LongDeque;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import java.io.IOException;
@@ -18,15 +19,17 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The snapshot format: a magic number and a version; a {@link SnapshotHeader}; the revision and the compaction
+ * The snapshot format: a magic number and a version, which is the feature level;
+ * a {@link SnapshotHeader}; the revision and the compaction
  * revision; the current records in key order; and the history, newest first. A change stores only the state that it
  * replaced, because its result is the current record or what the key's next change replaced.
  */
 final class NamespaceSnapshot implements Snapshot {
     private static final int MAGIC = 0x534e5356;
-    private static final int FORMAT_VERSION = 1;
+
     private static final int BUFFER_BYTES = 64 * 1024;
 
+    private final int featureLevel;
     private final KeyStore keys;
     private final SnapshotHeader header;
     private final Consumer<SnapshotHeader.Builder> headerEncoder;
@@ -43,6 +46,7 @@ final class NamespaceSnapshot implements Snapshot {
         headerEncoder = state.sessions.captureState().andThen(state.elections.captureState());
         state.clients.captureState(builder);
         header = builder.build();
+        featureLevel = state.featureLevel;
         keys = state.keys;
         revision = keys.getRevision();
         compactRevision = keys.getCompactRevision();
@@ -54,7 +58,7 @@ final class NamespaceSnapshot implements Snapshot {
     public void writeTo(OutputStream output) throws IOException {
         CodedOutputStream encoder = CodedOutputStream.newInstance(output, BUFFER_BYTES);
         encoder.writeFixed32NoTag(MAGIC);
-        encoder.writeFixed32NoTag(FORMAT_VERSION);
+        encoder.writeFixed32NoTag(featureLevel);
         SnapshotHeader.Builder completeHeader = header.toBuilder();
         headerEncoder.accept(completeHeader);
         encoder.writeMessageNoTag(completeHeader.build());
@@ -89,12 +93,12 @@ final class NamespaceSnapshot implements Snapshot {
             throw new IOException("magic=0x" + Integer.toHexString(magic) + " is not that of a namespace snapshot");
         }
         int version = decoder.readFixed32();
-        if (version != FORMAT_VERSION) {
-            throw new IOException(
-                    "snapshot version=" + version + " is unknown; this build reads version " + FORMAT_VERSION);
+        if (version < FeatureLevel.INITIAL || version > FeatureLevel.CURRENT) {
+            throw new IOException("snapshot version=" + version + " is unknown; this build reads up to version "
+                    + FeatureLevel.CURRENT);
         }
         SnapshotHeader header = decoder.readMessage(SnapshotHeader.parser(), ExtensionRegistryLite.getEmptyRegistry());
-        NamespaceState state = restoreHeader(header);
+        NamespaceState state = restoreHeader(header, version);
         long revision = decoder.readInt64();
         state.keys.setRevisions(revision, decoder.readInt64());
         state.keys.loadSorted(readCurrentRecords(decoder));
@@ -102,11 +106,12 @@ final class NamespaceSnapshot implements Snapshot {
         return state;
     }
 
-    private static NamespaceState restoreHeader(SnapshotHeader header) throws IOException {
+    private static NamespaceState restoreHeader(SnapshotHeader header, int featureLevel) throws IOException {
         if (header.getLifecycle() == NamespaceInfo.Lifecycle.UNRECOGNIZED) {
             throw new IOException("the snapshot's lifecycle=" + header.getLifecycleValue() + " is unknown");
         }
         NamespaceState state = new NamespaceState();
+        state.featureLevel = featureLevel;
         state.lifecycle = header.getLifecycle();
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();

@@ -5,6 +5,7 @@ import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.KeyValue;
@@ -31,6 +32,12 @@ final class NamespaceState {
     NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
     Settings settings = Settings.getDefaultInstance();
     long quotaBytes;
+    int featureLevel = FeatureLevel.INITIAL;
+
+    /** Below a level, its fields must be ignored: a primary of an earlier release logs fields that it does not know. */
+    boolean hasFeatureLevel(int level) {
+        return featureLevel >= level;
+    }
 
     static boolean isLifecycleCommand(Command command) {
         return command.hasImportKeys() || command.hasActivate() || command.hasSeal();
@@ -65,6 +72,7 @@ final class NamespaceState {
                 .setKeyCount(keys.tree.getRecordCount())
                 .setStoredBytes(keys.getStoredBytes())
                 .setQuotaBytes(quotaBytes)
+                .setFeatureLevel(featureLevel)
                 .setSessionCount(sessions.getSessions().size())
                 .setLongestGrantTtlMillis(
                         lifecycle == NamespaceInfo.Lifecycle.SEALED ? elections.getLongestGrantTtlMillis() : 0)
@@ -82,11 +90,21 @@ final class NamespaceState {
                 return toResponse(exception);
             }
         }
-        if (isActive()) {
+        if (entry.hasFeatureLevel()) {
+            raiseFeatureLevel(entry.getFeatureLevel());
+        } else if (isActive()) {
             applyInternalEntry(opNumber, entry);
             commitRevision();
         }
         return Response.getDefaultInstance();
+    }
+
+    private void raiseFeatureLevel(int level) {
+        if (level > FeatureLevel.CURRENT) {
+            throw new IllegalStateException(
+                    "the group has feature_level=" + level + "; this build supports " + FeatureLevel.CURRENT);
+        }
+        featureLevel = Math.max(featureLevel, level);
     }
 
     private void applyInternalEntry(long opNumber, LogEntry entry) {
@@ -101,7 +119,7 @@ final class NamespaceState {
                     keys.compact(entry.getCompactRevision());
                 }
             }
-            case WRITE, BODY_NOT_SET ->
+            case WRITE, FEATURE_LEVEL, BODY_NOT_SET ->
                 throw new IllegalStateException("the entry at opNumber=" + opNumber + " has no known body");
         }
     }

@@ -3,8 +3,6 @@ package io.viewstamp.statemachine;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.GetSessionRequest;
-import io.viewstamp.protocol.ListSessionsResponse;
 import io.viewstamp.protocol.RenewSessionsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -16,20 +14,15 @@ import io.viewstamp.statemachine.format.Settings;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Serves requests for one period as primary, and owns all state that is not replicated. An answer comes from the
- * request alone, from a log entry, or from the state at the moment of a quorum confirmation.
+ * Serves writes and sessions for one period as primary, and owns the timers that append entries. A response comes from
+ * the request alone, from a log entry, or from the state at the moment of a quorum confirmation.
  */
 final class Primary {
-    private static final int MAX_UNCONFIRMED_REQUESTS = 65_536;
-    private static final int OVERLOAD_RETRY_DELAY_MILLIS = 10;
-    private static final long PROBE_INTERVAL_MILLIS = 1000;
+    private static final int MAX_UNCONFIRMED_REQUESTS = 131_072;
 
-    /** A request that waits for a confirmation; {@code stream} is the one that it opens or refers to. */
-    private record UnconfirmedRequest(
-            Request request, Caller caller, @Nullable ResponseStream stream) {}
+    private record UnconfirmedRequest(Request request, Caller caller) {}
 
     private final ServiceContext context;
     private final NamespaceOptions options;
@@ -38,15 +31,7 @@ final class Primary {
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
     private final Compactor compactor;
-    private final StreamTable streams;
-
-    /**
-     * Confirmed reads whose cost depends on the state; one confirmation may release thousands. A read that waits here
-     * stays linearizable, because the state that it sees is committed and no older than that at its confirmation.
-     */
-    private final ArrayDeque<UnconfirmedRequest> scans = new ArrayDeque<>(0);
-
-    private final TimeSlicer<UnconfirmedRequest> scanSlicer;
+    private final FeatureUpgrade upgrade;
     private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
     private final Runnable confirmationAction = this::answerOldestRequest;
     private final LongOpenHashSet endingHoldIds = new LongOpenHashSet();
@@ -55,7 +40,6 @@ final class Primary {
     private int pendingRevocationCount;
 
     private long lastProbeMillis;
-    private long lastProgressMillis;
 
     Primary(ServiceContext context, NamespaceOptions options, NamespaceState state) {
         this.context = context;
@@ -65,48 +49,32 @@ final class Primary {
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state.sessions, clock, log);
         this.compactor = new Compactor(state.keys, options, clock, log);
-        this.streams = new StreamTable(context, state);
-        this.scanSlicer = new TimeSlicer<>(context, scans, this::answerRead);
+        this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.lastProbeMillis = clock.getMillis();
-        this.lastProgressMillis = lastProbeMillis;
     }
 
+    int getLoggedFeatureLevel() {
+        return upgrade.getLoggedLevel();
+    }
+
+    /** Handles a valid request for which {@link GroupService#needsPrimary} holds. */
     void handle(Request request, Caller caller) {
-        try {
-            RequestValidator.validate(request, caller);
-            switch (request.getBodyCase()) {
-                case WRITE -> submitWrite(request, caller);
-                case RENEW_SESSIONS -> {
-                    sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
-                    checkConfirmationCapacity(2 * MAX_UNCONFIRMED_REQUESTS);
-                    awaitConfirmation(request, caller, null);
-                }
-                case WATCH, OBSERVE_LEADER, WATCH_GRANTS -> {
-                    checkConfirmationCapacity(MAX_UNCONFIRMED_REQUESTS);
-                    awaitConfirmation(request, caller, streams.addStream(request, caller));
-                }
-                case CANCEL_STREAM, REQUEST_PROGRESS -> controlStream(request, caller);
-                default -> {
-                    checkConfirmationCapacity(MAX_UNCONFIRMED_REQUESTS);
-                    awaitConfirmation(request, caller, null);
-                }
-            }
-        } catch (RequestException exception) {
-            sendFailure(request, caller, exception.getFailure());
+        if (request.hasWrite()) {
+            submitWrite(request, caller);
+            return;
         }
-    }
-
-    private void controlStream(Request request, Caller caller) {
-        ResponseStream stream = streams.findStream(caller, request.getId());
-        if (stream != null && request.hasCancelStream()) {
-            streams.removeStream(stream);
-        } else if (stream instanceof Watches.Watch && unconfirmedRequests.size() < 2 * MAX_UNCONFIRMED_REQUESTS) {
-            // A failure would end the watch, so a request for progress is dropped under overload.
-            awaitConfirmation(request, caller, stream);
+        sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
+        if (unconfirmedRequests.size() >= MAX_UNCONFIRMED_REQUESTS) {
+            throw RequestException.newOverloaded(
+                    MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");
         }
+        unconfirmedRequests.add(new UnconfirmedRequest(request, caller));
+        context.confirmPrimary(confirmationAction);
     }
 
     private void submitWrite(Request request, Caller caller) {
+        upgrade.raiseLevelIfSupported();
+        FeatureUpgrade.checkRequest(request, upgrade.getLoggedLevel(), context);
         Command command = request.getWrite().getCommand();
         LogEntry.Builder entry = LogEntry.newBuilder().setWrite(request.getWrite());
         if (command.hasActivate()) {
@@ -125,111 +93,35 @@ final class Primary {
 
     private void submitEntry(LogEntry.Builder entry, Request request, Caller caller) {
         if (!log.submit(entry.build(), request, caller)) {
-            throw newOverloadedException("the log is full or the group is reconfiguring");
+            throw RequestException.newOverloaded("the log is full or the group is reconfiguring");
         }
-    }
-
-    private void checkConfirmationCapacity(int maxCount) {
-        int waitingCount = unconfirmedRequests.size() + scans.size();
-        if (waitingCount >= maxCount) {
-            throw newOverloadedException(waitingCount + " requests are waiting for a quorum confirmation or a scan");
-        }
-    }
-
-    private static RequestException newOverloadedException(String message) {
-        return new RequestException(Failure.newBuilder()
-                .setCode(FailureCode.OVERLOADED)
-                .setMessage(message)
-                .setRetryDelayMillis(OVERLOAD_RETRY_DELAY_MILLIS)
-                .build());
-    }
-
-    private void awaitConfirmation(Request request, Caller caller, @Nullable ResponseStream stream) {
-        unconfirmedRequests.add(new UnconfirmedRequest(request, caller, stream));
-        context.confirmPrimary(confirmationAction);
     }
 
     private void answerOldestRequest() {
         UnconfirmedRequest confirmed = unconfirmedRequests.remove();
-        Request request = confirmed.request();
-        ResponseStream stream = confirmed.stream();
-        if (stream != null) {
-            if (!streams.isOpen(stream)) {
-                return;
-            }
-            if (request.hasRequestProgress()) {
-                ((Watches.Watch) stream).requestProgress();
-            } else {
-                streams.startStream(stream);
-            }
-        } else if (request.hasRenewSessions()) {
+        if (confirmed.request().hasRenewSessions()) {
             // The wait after a revocation counts from its commit, so no renewal that follows it may be acknowledged.
-            answerRenewal(request, confirmed.caller(), pendingRevocationCount > 0);
-        } else if (isScan(request)) {
-            scans.add(confirmed);
-            scanSlicer.drainQueue();
+            answerRenewal(confirmed.request(), confirmed.caller(), pendingRevocationCount > 0);
         } else {
-            answerRead(confirmed);
+            describeSession(confirmed.request(), confirmed.caller());
         }
     }
 
-    private static boolean isScan(Request request) {
-        return switch (request.getBodyCase()) {
-            case RANGE ->
-                !request.getRange().getRangeEnd().isEmpty()
-                        || request.getRange().getRevision() != 0;
-            case READ_TXN, GET_SHARD_SET, GET_SESSION, LIST_SESSIONS -> true;
-            default -> false;
-        };
-    }
-
-    private void answerRead(UnconfirmedRequest read) {
-        Request request = read.request();
+    private void describeSession(Request request, Caller caller) {
         try {
-            read.caller()
-                    .send(executeRead(request, read.caller())
-                            .setId(request.getId())
-                            .build());
-        } catch (RequestException exception) {
-            sendFailure(request, read.caller(), exception.getFailure());
-        }
-    }
-
-    private Response.Builder executeRead(Request request, Caller caller) {
-        Response.Builder response = Response.newBuilder();
-        if (request.hasGetNamespaceInfo()) {
-            return response.setGetNamespaceInfo(state.getInfo());
-        }
-        state.checkActive();
-        if (!request.getRange().getRangeEnd().isEmpty() && !caller.isWritable()) {
-            throw newOverloadedException("the connection has not read its earlier responses");
-        }
-        long revision = state.keys.getRevision();
-        return switch (request.getBodyCase()) {
-            case RANGE -> response.setRange(new Transaction(state).readRange(request.getRange()));
-            case READ_TXN -> response.setReadTxn(new Transaction(state).execute(request.getReadTxn()));
-            case GET_LEADER ->
-                response.setLeader(
-                        state.elections.getLeaderInfo(request.getGetLeader().getElection(), revision));
-            case GET_SHARD_SET ->
-                response.setGetShardSet(state.elections
-                        .getShardSet(request.getGetShardSet().getShardSet())
-                        .toInfo(revision));
-            case GET_SESSION -> response.setGetSession(describeSession(request.getGetSession()));
-            case LIST_SESSIONS -> {
-                ListSessionsResponse.Builder list =
-                        ListSessionsResponse.newBuilder().setRevision(revision);
-                state.sessions.getSessions().forEach(session -> list.addSessionIds(session.id));
-                yield response.setListSessions(list);
+            state.checkActive();
+            Session session = state.sessions.getSession(request.getGetSession().getSessionId(), 0);
+            SessionInfo.Builder info = state.describeSession(session, sessionTimers.getRemainingMillis(session));
+            if (request.getGetSession().getWithKeys()) {
+                info.addAllKeys(state.keys.getSessionKeys(session.id));
             }
-            default -> throw new IllegalArgumentException("body=" + request.getBodyCase() + " is not a read");
-        };
-    }
-
-    private SessionInfo.Builder describeSession(GetSessionRequest request) {
-        Session session = state.sessions.getSession(request.getSessionId(), 0);
-        SessionInfo.Builder info = state.describeSession(session, sessionTimers.getRemainingMillis(session));
-        return request.getWithKeys() ? info.addAllKeys(state.keys.getSessionKeys(session.id)) : info;
+            caller.send(Response.newBuilder()
+                    .setId(request.getId())
+                    .setGetSession(info)
+                    .build());
+        } catch (RequestException exception) {
+            caller.sendFailure(request, exception.getFailure());
+        }
     }
 
     private void answerRenewal(Request request, Caller caller, boolean forceLogEntry) {
@@ -255,7 +147,7 @@ final class Primary {
                     .setRenewSessions(response)
                     .build());
         } catch (RequestException exception) {
-            sendFailure(request, caller, exception.getFailure());
+            caller.sendFailure(request, exception.getFailure());
         }
     }
 
@@ -278,7 +170,7 @@ final class Primary {
                 caller.send(result.toBuilder().setId(request.getId()).build());
             }
         }
-        streams.onApplied(state.effects);
+
         if (entry.hasExpireSessions()) {
             context.runAtIterationEnd(this::continueExpiry);
         }
@@ -288,13 +180,13 @@ final class Primary {
         if (!state.isActive()) {
             return;
         }
+        upgrade.raiseLevelIfSupported();
         compactor.tick(context.getHistoryLimitBytes());
         sessionTimers.logClockIfDue();
         endElapsedHolds();
-        // Probes bound the part of an outage that counts against sessions, and let a cut-off primary end its streams.
+        // Probes bound the part of an outage that counts against sessions.
         long nowMillis = clock.getMillis();
-        long intervalMillis = Math.min(
-                sessionTimers.getShortestTtlMillis() / 4, streams.isEmpty() ? Long.MAX_VALUE : PROBE_INTERVAL_MILLIS);
+        long intervalMillis = sessionTimers.getShortestTtlMillis() / 4;
         if (nowMillis - lastProbeMillis >= intervalMillis || sessionTimers.hasOverdueSession()) {
             lastProbeMillis = nowMillis;
             clock.probeQuorum(this::onProbeConfirmed);
@@ -312,10 +204,6 @@ final class Primary {
             return;
         }
         sessionTimers.expireOverdueSessions();
-        if (lastProbeMillis - lastProgressMillis >= PROBE_INTERVAL_MILLIS) {
-            lastProgressMillis = lastProbeMillis;
-            streams.reportProgress();
-        }
     }
 
     private void endElapsedHolds() {
@@ -328,15 +216,7 @@ final class Primary {
         }
     }
 
-    void onCallerClosed(Caller caller) {
-        streams.onCallerClosed(caller);
-    }
-
-    void onCallerWritable(Caller caller) {
-        streams.onCallerWritable(caller);
-    }
-
-    /** Fails every open request and stream. */
+    /** Fails every open request. */
     void stop() {
         Failure notPrimary = Failure.newBuilder()
                 .setCode(FailureCode.NOT_PRIMARY)
@@ -351,21 +231,11 @@ final class Primary {
             Request request = submission.request();
             Caller caller = submission.caller();
             if (request != null && caller != null) {
-                sendFailure(request, caller, request.hasWrite() ? outcomeUnknown : notPrimary);
+                caller.sendFailure(request, request.hasWrite() ? outcomeUnknown : notPrimary);
             }
         }
         for (UnconfirmedRequest unconfirmed : unconfirmedRequests) {
-            if (unconfirmed.stream() == null) {
-                sendFailure(unconfirmed.request(), unconfirmed.caller(), notPrimary);
-            }
+            unconfirmed.caller().sendFailure(unconfirmed.request(), notPrimary);
         }
-        scans.forEach(read -> sendFailure(read.request(), read.caller(), notPrimary));
-        scans.clear();
-        streams.failAllStreams(notPrimary);
-    }
-
-    private static void sendFailure(Request request, Caller caller, Failure failure) {
-        caller.send(
-                Response.newBuilder().setId(request.getId()).setFailure(failure).build());
     }
 }

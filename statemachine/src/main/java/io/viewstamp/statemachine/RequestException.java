@@ -5,6 +5,8 @@ import io.viewstamp.protocol.FailureCode;
 
 /** Ends a request with a typed failure. Whoever throws it has changed no state, or the change is rolled back. */
 final class RequestException extends RuntimeException {
+    private static final int OVERLOAD_RETRY_DELAY_MILLIS = 10;
+
     private final Failure failure;
 
     RequestException(FailureCode code, String message) {
@@ -18,5 +20,13 @@ final class RequestException extends RuntimeException {
 
     Failure getFailure() {
         return failure;
+    }
+
+    static RequestException newOverloaded(String message) {
+        return new RequestException(Failure.newBuilder()
+                .setCode(FailureCode.OVERLOADED)
+                .setMessage(message)
+                .setRetryDelayMillis(OVERLOAD_RETRY_DELAY_MILLIS)
+                .build());
     }
 }

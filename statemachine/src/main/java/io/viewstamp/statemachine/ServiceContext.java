@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
 
 /** The replicated log and the clock, as a {@link GroupService} uses them. No method calls back synchronously. */
@@ -25,6 +26,14 @@ public interface ServiceContext {
      */
     void confirmPrimary(Runnable action);
 
+    /**
+     * Runs {@code action} once this replica has applied every entry that was committed before this call. Actions run in
+     * call order; {@link GroupService#stopReads} discards those that have not run.
+     */
+    default void awaitCurrentState(Runnable action) {
+        confirmPrimary(action);
+    }
+
     /** Runs {@code action} at the end of this iteration of the event loop, before its output is sent, if still serving. */
     void runAtIterationEnd(Runnable action);
 
@@ -37,5 +46,10 @@ public interface ServiceContext {
     /** Returns how much history the node has memory for at present, in this group. */
     default long getHistoryLimitBytes() {
         return Long.MAX_VALUE;
+    }
+
+    /** Returns the lowest {@link FeatureLevel} among the nodes of the group's members and learners. */
+    default int getSupportedFeatureLevel() {
+        return FeatureLevel.CURRENT;
     }
 }

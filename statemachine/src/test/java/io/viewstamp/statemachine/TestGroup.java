@@ -212,6 +212,7 @@ final class TestGroup implements ServiceContext {
     /** Makes the backup the primary after {@code outageMillis}; uncommitted entries commit or are lost. */
     void changeView(boolean keepUncommitted, long outageMillis) {
         primary.stopServing();
+        primary.stopReads();
         confirmations.clear();
         deferredActions.clear();
         if (!keepUncommitted) {

@@ -38,7 +38,7 @@ class TimeSlicerTest {
     @Test
     void sliceGrowsAfterALongIteration() {
         group.nowMillis += 100;
-        group.runInNextIteration(() -> group.primary.stopServing());
+        group.runInNextIteration(() -> group.primary.stopReads());
         group.runDeferredActions();
         assertThat(scanner.responses).hasSize(3).noneMatch(response -> response.hasFailure());
     }

@@ -21,7 +21,8 @@ public final class ExitCode {
     public static int fromFailure(FailureCode code) {
         return switch (code) {
             case INVALID_ARGUMENT, LIMIT_EXCEEDED -> USAGE;
-            case UNAVAILABLE, OVERLOADED, NOT_PRIMARY, OUT_OF_ORDER, CLIENT_EVICTED, HANDSHAKE_MISMATCH -> UNAVAILABLE;
+            case UNAVAILABLE, OVERLOADED, NOT_PRIMARY, OUT_OF_ORDER, CLIENT_EVICTED, HANDSHAKE_MISMATCH, UNSUPPORTED ->
+                UNAVAILABLE;
             case OUTCOME_UNKNOWN, FAILURE_CODE_UNSPECIFIED, UNRECOGNIZED -> OUTCOME_UNKNOWN;
             default -> NEGATIVE;
         };

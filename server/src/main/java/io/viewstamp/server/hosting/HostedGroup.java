@@ -49,6 +49,7 @@ final class HostedGroup implements ReplicaHost {
     private final HostedState state;
     private final GroupRequests requests;
     private final StatusLog statusLog;
+    private final PeerLevels peerLevels;
     private final Backoff rebuildBackoff = new Backoff(TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.MINUTES.toNanos(1));
     private final Runnable flushTask = this::flush;
 
@@ -75,6 +76,7 @@ final class HostedGroup implements ReplicaHost {
         this.state = new HostedState(this, replicaLoop, storage);
         this.requests = new GroupRequests(this, replicaLoop);
         this.statusLog = new StatusLog(context.nodeName(), groupId);
+        this.peerLevels = new PeerLevels(context.transport()::getFeatureLevel);
     }
 
     long getGroupId() {
@@ -96,6 +98,10 @@ final class HostedGroup implements ReplicaHost {
     /** For the service, whose calls are already guarded. */
     Replica getReplica() {
         return Objects.requireNonNull(replica);
+    }
+
+    PeerLevels getPeerLevels() {
+        return peerLevels;
     }
 
     GroupLog getLog() {
@@ -141,6 +147,7 @@ final class HostedGroup implements ReplicaHost {
 
     void delete() {
         callServingService(GroupService::stopServing);
+        callServingService(GroupService::stopReads);
         deleted = true;
         closeReplica();
         requests.abortAll("group " + groupId + " is deleted");
@@ -271,6 +278,9 @@ final class HostedGroup implements ReplicaHost {
     }
 
     void onMessage(String sender, Envelope envelope) {
+        if (!peerLevels.admitMessage(sender, state.getFeatureLevel())) {
+            return;
+        }
         contacts.add(sender);
         callReplica(running -> running.onMessage(sender, envelope));
         resumeParkedRequests();
@@ -299,6 +309,7 @@ final class HostedGroup implements ReplicaHost {
     }
 
     void tick() {
+        peerLevels.tick();
         callReplica(running -> {
             running.tick();
             if (state.isLoading()) {

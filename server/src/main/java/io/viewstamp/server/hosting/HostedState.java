@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.NamespaceService;
@@ -73,6 +74,11 @@ final class HostedState implements ServiceContext {
         loader = newLoader;
     }
 
+    /** A state that is not loaded yet counts as having the lowest level. */
+    int getFeatureLevel() {
+        return service == null ? FeatureLevel.INITIAL : service.getFeatureLevel();
+    }
+
     boolean isLoading() {
         return loader != null;
     }
@@ -116,6 +122,7 @@ final class HostedState implements ServiceContext {
             getService().startServing();
         } else if (!isLoading()) {
             getService().stopServing();
+            getService().stopReads();
         }
     }
 
@@ -161,5 +168,11 @@ final class HostedState implements ServiceContext {
     @Override
     public long getHistoryLimitBytes() {
         return replicaLoop.getHistoryBudget().getLimitBytes();
+    }
+
+    @Override
+    public int getSupportedFeatureLevel() {
+        return group.getPeerLevels()
+                .getSupportedLevel(group.getReplica().getConfiguration().members());
     }
 }

@@ -2,6 +2,7 @@ package io.viewstamp.server.transport;
 
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
@@ -73,6 +74,7 @@ final class InboundHandshake implements ChannelListener {
         }
         HelloReply reply = HelloReply.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                .setFeatureLevel(FeatureLevel.CURRENT)
                 .setClusterId(transport.getClusterId())
                 .setNodeName(transport.getSettings().nodeName())
                 .build();
@@ -156,6 +158,7 @@ final class InboundHandshake implements ChannelListener {
 
     private void acceptPeer(Hello hello, HelloReply reply) {
         PeerHello peer = hello.getPeer();
+        transport.recordFeatureLevel(peer.getNodeName(), hello.getFeatureLevel());
         boolean control = peer.getPurpose() == Purpose.CONTROL;
         List<Loop> replicaLoops = transport.getReplicaLoops();
         Loop target =

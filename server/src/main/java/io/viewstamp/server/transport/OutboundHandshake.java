@@ -94,6 +94,7 @@ final class OutboundHandshake implements ChannelListener {
             failWithMismatch(String.valueOf(e.getMessage()));
             return;
         }
+        transport.recordFeatureLevel(reply.getNodeName(), reply.getFeatureLevel());
         finished = true;
         channel.getLoop().runGuarded(() -> callback.accept(new Accepted(channel, reply)));
     }

@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
@@ -30,6 +31,7 @@ public final class Transport {
     private final List<SequencedSet<FramedChannel>> pendingHandshakes = new ArrayList<>();
 
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final Map<String, Integer> featureLevels = new ConcurrentHashMap<>();
     private final LogThrottle logThrottle = new LogThrottle();
     private volatile long clusterId;
 
@@ -56,6 +58,7 @@ public final class Transport {
             peerConnections.add(new PeerConnections(this, loop));
         }
         addresses.put(settings.nodeName, settings.advertisedAddress);
+        featureLevels.put(settings.nodeName, FeatureLevel.CURRENT);
     }
 
     public Loop getControlLoop() {
@@ -182,9 +185,19 @@ public final class Transport {
         addresses.putIfAbsent(node, address);
     }
 
+    /** Any thread. Returns the level of the last handshake with {@code node}, or {@link FeatureLevel#UNKNOWN}. */
+    public int getFeatureLevel(String node) {
+        return featureLevels.getOrDefault(node, FeatureLevel.UNKNOWN);
+    }
+
+    void recordFeatureLevel(String node, int announcedLevel) {
+        featureLevels.put(node, FeatureLevel.negotiate(announcedLevel));
+    }
+
     Hello createHello(Loop loop, String expectedNode, Purpose purpose) {
         return Hello.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                .setFeatureLevel(FeatureLevel.CURRENT)
                 .setClusterId(clusterId)
                 .setExpectedNodeName(expectedNode)
                 .setPeer(PeerHello.newBuilder()

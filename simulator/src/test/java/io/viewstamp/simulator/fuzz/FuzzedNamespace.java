@@ -113,6 +113,7 @@ final class FuzzedNamespace implements ServiceContext, Caller {
 
     private void changeView(boolean keepUncommitted) {
         primary.stopServing();
+        primary.stopReads();
         confirmations.clear();
         deferredActions.clear();
         if (!keepUncommitted) {
