@@ -53,6 +53,11 @@ public final class ResourceBudget {
         return limit;
     }
 
+    /** Returns true if more than three quarters are used, so that holders without progress should be evicted. */
+    public boolean isScarce() {
+        return getUsed() > limit - limit / 4;
+    }
+
     /** Returns the message for a request that {@link #tryAcquire} has refused. */
     public String describeRefusal() {
         return describeRefusal(resource, nodeName, getUsed(), limit);

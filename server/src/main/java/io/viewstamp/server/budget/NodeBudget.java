@@ -6,17 +6,24 @@ import io.viewstamp.protocol.ResourceBudget;
 public final class NodeBudget {
     private final ResourceLimits limits;
     private final ResourceBudget buffers;
+    private final ResourceBudget sendBuffers;
     private final ResourceBudget connections;
 
     public NodeBudget(String nodeName, ResourceLimits limits) {
         this.limits = limits;
         buffers = new ResourceBudget("buffer_bytes", nodeName, limits.bufferBytes());
+        sendBuffers = new ResourceBudget("send_buffer_bytes", nodeName, limits.sendBufferBytes());
         connections = new ResourceBudget("connections", nodeName, limits.connectionCount());
     }
 
     /** Returns the heap for the buffered requests and responses of all APIs. */
     public ResourceBudget getBuffers() {
         return buffers;
+    }
+
+    /** Returns the direct memory for responses that the kernel has not accepted. */
+    public ResourceBudget getSendBuffers() {
+        return sendBuffers;
     }
 
     /** Returns the client connections of all APIs. */

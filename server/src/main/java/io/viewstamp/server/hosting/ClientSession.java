@@ -15,7 +15,6 @@ import io.viewstamp.server.transport.ChannelListener;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,11 @@ final class ClientSession implements ChannelListener {
 
     private static final int REQUEST_ID_TAG = Request.ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
     private static final int MAX_CONTROL_WEIGHT = 4096;
-    private static final long MAX_BACKLOG_BYTES = 8L * 1024 * 1024;
+
     private static final long SEND_WINDOW_BYTES = 512 * 1024;
+
+    /** Pauses the streams of slow clients early while the node is short of buffers. */
+    private static final long MIN_SEND_WINDOW_BYTES = 16 * 1024;
 
     private final FramedChannel channel;
     private final boolean clusterIdReported;
@@ -45,13 +47,12 @@ final class ClientSession implements ChannelListener {
     private final List<ReplicaLoop> replicaLoops;
     private final @Nullable LoopSource[] sources;
 
-    /** Responses that wait for space in the send buffer. The session reads nothing while there are any. */
-    private final ArrayDeque<Response> backlog = new ArrayDeque<>(0);
+    private final RequestBuffer requests;
+    private final ResponseBuffer responses;
 
     private final List<Runnable> withheldCredits = new ArrayList<>(0);
-    private long backlogBytes;
+
     private int controlWeight;
-    private boolean closed;
 
     /** The connection has carried more than pings and look-ups. */
     private boolean hasCarriedCalls;
@@ -70,12 +71,17 @@ final class ClientSession implements ChannelListener {
         this.context = context;
         this.replicaLoops = replicaLoops;
         this.sources = new LoopSource[replicaLoops.size()];
+        this.requests = new RequestBuffer(channel, context.budget().getBuffers());
+        this.responses = new ResponseBuffer(channel, context, this::grantWithheldCredits);
+        channel.addCloseAction(requests::close);
+        channel.addCloseAction(responses::close);
         channel.getConnection().setMaxFrameBytes(Limits.MAX_REQUEST_BYTES);
     }
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
         Request request = Request.parser().parseFrom(buffer, offset, length);
+        requests.onRequest(request);
         long requestId = request.getId();
         if (requestId == 0) {
             throw new IOException("a request has id=0");
@@ -113,13 +119,25 @@ final class ClientSession implements ChannelListener {
     }
 
     @Override
+    public boolean tryReserveFrame(int frameBytes) {
+        return requests.tryReserveFrame(frameBytes);
+    }
+
+    @Override
     public void onOversizedFrame(byte[] prefix, long frameBytes) throws IOException {
-        String message = "a request of " + frameBytes + " bytes exceeds the limit of " + Limits.MAX_REQUEST_BYTES;
+        boolean refused = frameBytes <= Limits.MAX_REQUEST_BYTES;
+        String message = refused
+                ? context.budget().getBuffers().describeRefusal()
+                : "a request of " + frameBytes + " bytes exceeds the limit of " + Limits.MAX_REQUEST_BYTES;
         CodedInputStream input = CodedInputStream.newInstance(prefix);
         if (frameBytes > MAX_SKIPPED_FRAME_BYTES || input.readTag() != REQUEST_ID_TAG) {
             throw new IOException(message);
         }
-        send(Failures.createFailure(input.readUInt64(), FailureCode.LIMIT_EXCEEDED, message));
+        long requestId = input.readUInt64();
+        send(
+                refused
+                        ? Failures.createOverloaded(requestId, message)
+                        : Failures.createFailure(requestId, FailureCode.LIMIT_EXCEEDED, message));
     }
 
     private void dispatchToGroup(Request request, int weight) {
@@ -220,59 +238,30 @@ final class ClientSession implements ChannelListener {
     /** Control loop. A client that does not read misses the notice, which keeps the backlog bounded. */
     void postNotice(Response notice) {
         context.transport().getControlLoop().post(loop, () -> {
-            if (backlogBytes < MAX_BACKLOG_BYTES) {
+            if (!responses.isBacklogFull()) {
                 send(notice);
             }
         });
     }
 
     private void send(Response response) {
-        if (closed) {
-            return;
-        }
-        if (isWritable()) {
-            writeResponse(response);
-            return;
-        }
-        if (backlog.isEmpty()) {
-            channel.getConnection().setReading(false);
-        }
-        // A read has changed nothing, so its result can be withdrawn.
-        Response queued = backlogBytes >= MAX_BACKLOG_BYTES && (response.hasRange() || response.hasReadTxn())
-                ? Failures.createOverloaded(response.getId(), "the client does not read its responses fast enough")
-                : response;
-        backlog.add(queued);
-        backlogBytes += queued.getSerializedSize();
-    }
-
-    private void writeResponse(Response response) {
-        channel.send(response);
-        context.observer().onResponseSent(loop.getIndex(), response);
-    }
-
-    private boolean isWritable() {
-        return backlog.isEmpty() && channel.getConnection().isWritable();
+        requests.onResponse(response.getId());
+        responses.send(response);
     }
 
     @Override
     public void onWritable() {
-        while (!backlog.isEmpty() && channel.getConnection().isWritable()) {
-            Response response = backlog.remove();
-            backlogBytes -= response.getSerializedSize();
-            writeResponse(response);
-        }
-        if (backlog.isEmpty()) {
-            channel.getConnection().setReading(true);
-            withheldCredits.forEach(Runnable::run);
-            withheldCredits.clear();
-        }
+        responses.drainBacklog();
+    }
+
+    private void grantWithheldCredits() {
+        withheldCredits.forEach(Runnable::run);
+        withheldCredits.clear();
     }
 
     @Override
     public void onClosed(CloseCause cause, String detail) {
-        closed = true;
         context.routes().removeClient(this);
-        backlog.clear();
         for (LoopSource source : sources) {
             if (source != null) {
                 loop.post(source.replicaLoop.getLoop(), source::notifyClosed);
@@ -287,6 +276,7 @@ final class ClientSession implements ChannelListener {
     private final class LoopSource extends RequestSource {
         private final ReplicaLoop replicaLoop;
         private final boolean local;
+        private long windowBytes = SEND_WINDOW_BYTES;
         private long uncreditedBytes;
         private long unreportedBytes;
 
@@ -305,7 +295,8 @@ final class ClientSession implements ChannelListener {
             }
             uncreditedBytes += responseBytes;
             unreportedBytes += responseBytes;
-            if (unreportedBytes >= SEND_WINDOW_BYTES / 4) {
+            windowBytes = context.budget().getBuffers().isScarce() ? MIN_SEND_WINDOW_BYTES : SEND_WINDOW_BYTES;
+            if (unreportedBytes >= windowBytes / 4) {
                 long reportedBytes = unreportedBytes;
                 unreportedBytes = 0;
                 replicaLoop.getLoop().post(loop, () -> grantCreditWhenWritable(reportedBytes));
@@ -315,7 +306,7 @@ final class ClientSession implements ChannelListener {
         /** Runs on the connection's loop. */
         private void grantCreditWhenWritable(long creditBytes) {
             Runnable grant = () -> loop.post(replicaLoop.getLoop(), () -> onCredit(creditBytes));
-            if (ClientSession.this.isWritable()) {
+            if (responses.isWritable()) {
                 grant.run();
             } else {
                 withheldCredits.add(grant);
@@ -332,7 +323,7 @@ final class ClientSession implements ChannelListener {
 
         @Override
         boolean isWritable() {
-            return uncreditedBytes < SEND_WINDOW_BYTES;
+            return uncreditedBytes < windowBytes;
         }
 
         @Override

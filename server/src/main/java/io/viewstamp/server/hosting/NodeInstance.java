@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class NodeInstance {
     private static final int MAX_FORWARDED_MESSAGE_COUNT = 65_536;
 
-    /** Further clients are refused, so that they do not take the file descriptors that peers and the WAL need. */
-    private static final int MAX_CONNECTIONS = 16_384;
-
     private final Supervisor supervisor;
     private final Transport transport;
     private final HostingContext context;
@@ -71,7 +68,7 @@ public final class NodeInstance {
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
                 identity.advertisedAddress(),
-                MAX_CONNECTIONS,
+                budget.getConnections(),
                 options.maxPeerQueueBytes(),
                 options.bulkBytesPerSecond());
         transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);

@@ -15,6 +15,7 @@ final class FrameDecoder {
     private int headerByteCount;
     private long frameBytes;
     private long remainingBytes;
+    private boolean oversized;
     private byte[] partialFrame = EMPTY;
     private int partialByteCount;
 
@@ -39,9 +40,14 @@ final class FrameDecoder {
             }
             frameBytes = (headerByteCount++ == 0 ? 0 : frameBytes << 8) | (buffer[position++] & 0xFF);
             remainingBytes = frameBytes;
+            if (headerByteCount == Integer.BYTES) {
+                oversized = frameBytes > maxFrameBytes
+                        || (frameBytes > Connection.INITIAL_MAX_FRAME_BYTES
+                                && !handler.tryReserveFrame((int) frameBytes));
+            }
         }
         int length = (int) Math.min(remainingBytes, end - position);
-        boolean oversized = frameBytes > maxFrameBytes;
+
         boolean prefixReported = frameBytes - remainingBytes >= OVERSIZED_PREFIX_BYTES;
         remainingBytes -= length;
         if (remainingBytes == 0) {

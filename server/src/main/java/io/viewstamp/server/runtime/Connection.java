@@ -19,6 +19,9 @@ public interface Connection {
     /** Returns false while the send buffer is full; {@link ConnectionHandler#onWritable} follows. */
     boolean isWritable();
 
+    /** Returns the size of the send buffer. */
+    long getUnsentBytes();
+
     /** Pauses or resumes receiving. Frames that have already been read may still arrive while paused. */
     void setReading(boolean reading);
 

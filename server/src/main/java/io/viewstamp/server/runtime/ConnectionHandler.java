@@ -8,6 +8,11 @@ public interface ConnectionHandler {
     /** Handles one frame; {@code buffer} is valid only during the call. */
     void onFrame(byte[] buffer, int offset, int length);
 
+    /** A frame above {@link Connection#INITIAL_MAX_FRAME_BYTES} begins. False treats it as oversized. */
+    default boolean tryReserveFrame(int frameBytes) {
+        return true;
+    }
+
     /**
      * A frame exceeds the connection's limit. It is discarded, and later frames are delivered as usual.
      *

@@ -10,6 +10,11 @@ public interface ChannelListener {
     /** {@code buffer} is valid only during the call. */
     void onFrame(byte[] buffer, int offset, int length) throws IOException;
 
+    /** See {@link io.viewstamp.server.runtime.ConnectionHandler#tryReserveFrame}. */
+    default boolean tryReserveFrame(int frameBytes) {
+        return true;
+    }
+
     default void onOversizedFrame(byte[] prefix, long frameBytes) throws IOException {
         throw new IOException("frameBytes=" + frameBytes + " exceeds the connection's limit");
     }

@@ -6,6 +6,8 @@ import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,6 +18,7 @@ public final class FramedChannel implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(FramedChannel.class);
 
     private final LogThrottle logThrottle;
+    private final List<Runnable> closeActions = new ArrayList<>(0);
     private Loop loop;
     private @Nullable ChannelListener listener;
     private @Nullable Connection connection;
@@ -47,6 +50,11 @@ public final class FramedChannel implements ConnectionHandler {
         } else {
             loop.getEvictableChannels().remove(this);
         }
+    }
+
+    /** Runs {@code action} when the channel closes, also if the listener is not told. */
+    public void addCloseAction(Runnable action) {
+        closeActions.add(action);
     }
 
     public void send(MessageLite message) {
@@ -81,8 +89,7 @@ public final class FramedChannel implements ConnectionHandler {
     /** Closes without telling the listener. An attempt that has not connected yet is closed when it does. */
     void close() {
         if (!closed) {
-            closed = true;
-            unregister();
+            markClosed();
             if (connection != null) {
                 connection.close();
             }
@@ -127,6 +134,12 @@ public final class FramedChannel implements ConnectionHandler {
         }
     }
 
+    private void markClosed() {
+        closed = true;
+        unregister();
+        closeActions.forEach(Runnable::run);
+    }
+
     private void unregister() {
         loop.getChannels().remove(this);
         setEvictable(false);
@@ -154,6 +167,11 @@ public final class FramedChannel implements ConnectionHandler {
             LOG.debug("Cannot handle a frame of {} bytes", length, e);
             abort(e.toString());
         }
+    }
+
+    @Override
+    public boolean tryReserveFrame(int frameBytes) {
+        return !closed && getListener().tryReserveFrame(frameBytes);
     }
 
     @Override
@@ -192,8 +210,7 @@ public final class FramedChannel implements ConnectionHandler {
     @Override
     public void onClosed(CloseCause cause, String detail) {
         if (!closed) {
-            closed = true;
-            unregister();
+            markClosed();
             loop.runGuarded(() -> getListener().onClosed(cause, detail));
         }
     }

@@ -8,6 +8,7 @@ import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.security.AuthenticationException;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.Principal;
@@ -28,6 +29,9 @@ final class InboundHandshake implements ChannelListener {
     /** Per node. At this count the oldest is closed, so that silent connections cannot keep peers out. */
     private static final int MAX_PENDING_COUNT = 2048;
 
+    /** The same for a node with few file descriptors or little memory. */
+    private static final int MIN_PENDING_COUNT = 128;
+
     private final Transport transport;
     private final FramedChannel channel;
     private boolean finished;
@@ -40,7 +44,9 @@ final class InboundHandshake implements ChannelListener {
     @Override
     public void onOpen() {
         SequencedSet<FramedChannel> pending = transport.getPendingHandshakes(channel.getLoop());
-        if (pending.size() >= MAX_PENDING_COUNT / transport.getReplicaLoops().size()) {
+        int maxPendingCount = Math.clamp(
+                transport.getSettings().clientConnections().getLimit() / 4, MIN_PENDING_COUNT, MAX_PENDING_COUNT);
+        if (pending.size() >= maxPendingCount / transport.getReplicaLoops().size()) {
             pending.removeFirst().close();
         }
         pending.add(channel);
@@ -83,7 +89,10 @@ final class InboundHandshake implements ChannelListener {
             logRefusal(mismatch, mismatch);
             refuse(reply, FailureCode.HANDSHAKE_MISMATCH, mismatch);
         } else if (!hello.hasPeer() && !tryAdmitClient()) {
-            refuse(reply, FailureCode.OVERLOADED, "node " + reply.getNodeName() + " has too many connections");
+            refuse(
+                    reply,
+                    FailureCode.OVERLOADED,
+                    transport.getSettings().clientConnections().describeRefusal());
         } else if (!hello.hasPeer()) {
             channel.send(reply);
             channel.setListener(transport.getListener().onClientConnected(channel, principal, reply.getClusterId()));
@@ -113,15 +122,15 @@ final class InboundHandshake implements ChannelListener {
     /** At the connection limit, closes an evictable channel if there is one. */
     private boolean tryAdmitClient() {
         Loop loop = channel.getLoop();
-        int maxChannelCount = transport.getSettings().maxConnections()
-                / transport.getReplicaLoops().size();
-        if (loop.getChannels().size() <= maxChannelCount) {
-            return true;
+        ResourceBudget connections = transport.getSettings().clientConnections();
+        if (!connections.tryAcquire(1)) {
+            if (loop.getEvictableChannels().isEmpty()) {
+                return false;
+            }
+            loop.getEvictableChannels().getFirst().closeAndNotify("evicted at the connection limit");
+            connections.acquire(1);
         }
-        if (loop.getEvictableChannels().isEmpty()) {
-            return false;
-        }
-        loop.getEvictableChannels().getFirst().closeAndNotify("evicted at the connection limit");
+        channel.addCloseAction(() -> connections.release(1));
         return true;
     }
 

@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.Network;
@@ -39,7 +40,7 @@ public final class Transport {
     public record Settings(
             String nodeName,
             String advertisedAddress,
-            int maxConnections,
+            ResourceBudget clientConnections,
             int maxQueueBytes,
             long bulkBytesPerSecond) {}
 

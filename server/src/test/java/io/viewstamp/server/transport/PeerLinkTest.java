@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.WireConnection;
@@ -33,7 +34,8 @@ class PeerLinkTest {
         runtime = new NettyRuntime(
                 "n1", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, events::add);
         Transport transport = new Transport(
-                new Transport.Settings("n1", "127.0.0.1:1", 1, 1 << 20, 1 << 20),
+                new Transport.Settings(
+                        "n1", "127.0.0.1:1", new ResourceBudget("connections", "n1", 1), 1 << 20, 1 << 20),
                 runtime,
                 new Recorder(),
                 error -> events.add(error.toString()));

@@ -86,6 +86,11 @@ final class Socket implements Connection {
     }
 
     @Override
+    public long getUnsentBytes() {
+        return unconsumedBytes;
+    }
+
+    @Override
     public void setReading(boolean reading) {
         this.reading = reading;
         if (reading) {
@@ -218,7 +223,8 @@ final class Socket implements Connection {
             sender.requestDispatch();
         }
         scheduler.addToHash(Arrays.hashCode(frame));
-        if (frame.length > maxFrameBytes) {
+        if (frame.length > maxFrameBytes
+                || (frame.length > INITIAL_MAX_FRAME_BYTES && !target.tryReserveFrame(frame.length))) {
             target.onOversizedFrame(Arrays.copyOf(frame, OVERSIZED_PREFIX_BYTES), frame.length);
         } else {
             target.onFrame(frame, 0, frame.length);

@@ -25,6 +25,7 @@ import io.viewstamp.protocol.SetBalancerRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedClientRuntime;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
@@ -109,6 +110,14 @@ public final class ScriptedCluster {
                 new NodeIdentity(name, SimulatedNetwork.getAddress(name), "", seeds, Duration.ofHours(1));
         nodes.put(name, new ScriptedNode(this, identity, random.split()));
         getNode(name).start();
+    }
+
+    public void restartWithLimits(ResourceLimits limits, List<String> names) {
+        for (String name : names) {
+            getNode(name).setLimits(limits);
+            getNode(name).kill();
+            getNode(name).start();
+        }
     }
 
     public ScriptedNode getNode(String name) {

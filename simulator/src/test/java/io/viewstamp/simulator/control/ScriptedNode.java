@@ -36,6 +36,8 @@ public final class ScriptedNode {
     private SimulatedProcess process;
     private SimulatedNodeRuntime runtime;
     private int replicaLoopCount = 1;
+    private ResourceLimits limits = new ResourceLimits(1L << 40, 1L << 40, 1L << 40, 16_384);
+    private NodeBudget budget;
     private int overloadedCount;
     private boolean checkpointDamaged;
 
@@ -84,13 +86,14 @@ public final class ScriptedNode {
                 }
             }
         };
+        budget = new NodeBudget(identity.name(), limits);
         Node node = new Node(
                 identity,
                 cluster.nodeOptions,
                 new StorageOptions(identity.name(), false, 512, 256 * 1024, 4),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
-                new NodeBudget(identity.name(), ResourceLimits.UNLIMITED),
+                budget,
                 observer);
         process = started;
         var _ = node.start().exceptionally(error -> {
@@ -119,6 +122,15 @@ public final class ScriptedNode {
     /** Takes effect at the next start. */
     public void setReplicaLoopCount(int count) {
         replicaLoopCount = count;
+    }
+
+    /** Takes effect at the next start. */
+    public void setLimits(ResourceLimits limits) {
+        this.limits = limits;
+    }
+
+    public NodeBudget getBudget() {
+        return budget;
     }
 
     public void stallReplicaLoop(int index, long durationMillis) {

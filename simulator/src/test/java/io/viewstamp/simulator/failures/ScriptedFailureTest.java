@@ -1,6 +1,7 @@
 package io.viewstamp.simulator.failures;
 
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.util.List;
@@ -31,6 +32,16 @@ abstract class ScriptedFailureTest {
 
     void startCluster(NodeOptions options) {
         cluster = ScriptedCluster.startInitialized(3, seed, options);
+        connectClient();
+    }
+
+    void startCluster(ResourceLimits limits) {
+        cluster = ScriptedCluster.startInitialized(3, seed);
+        cluster.restartWithLimits(limits, cluster.getNodeNames());
+        connectClient();
+    }
+
+    private void connectClient() {
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
         client = new ScriptedClient(cluster, "worker");
         primary = client.findPrimary();

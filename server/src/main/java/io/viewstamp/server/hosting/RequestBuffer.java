@@ -1,0 +1,85 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.server.transport.FramedChannel;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+
+/** Charges each large request of one client connection to the node's heap, from its first byte to its response. */
+final class RequestBuffer {
+    /** A connection's only large request may overdraw the budget up to this size, which covers a batch of renewals. */
+    private static final int MAX_OVERDRAFT_BYTES = 128 * 1024;
+
+    private final FramedChannel channel;
+    private final ResourceBudget budget;
+    private final Long2LongOpenHashMap bytesByRequestId = new Long2LongOpenHashMap(0);
+
+    /** The size of the frame that is arriving, if it is charged. */
+    private int frameBytes;
+
+    private long frameStartNanos;
+    private boolean checkScheduled;
+
+    RequestBuffer(FramedChannel channel, ResourceBudget budget) {
+        this.channel = channel;
+        this.budget = budget;
+    }
+
+    boolean tryReserveFrame(int bytes) {
+        if (bytes <= MAX_OVERDRAFT_BYTES
+                && bytesByRequestId.isEmpty()
+                && budget.getUsed() < budget.getLimit() / 2 * 3) {
+            budget.acquire(bytes);
+        } else if (!budget.tryAcquire(bytes)) {
+            return false;
+        }
+        frameBytes = bytes;
+        frameStartNanos = channel.getLoop().getNanoTime();
+        scheduleStallCheck();
+        return true;
+    }
+
+    private void scheduleStallCheck() {
+        if (!checkScheduled) {
+            checkScheduled = true;
+            channel.getLoop().schedule(ResponseBuffer.STALL_TIMEOUT_NANOS, this::checkStall);
+        }
+    }
+
+    private void checkStall() {
+        checkScheduled = false;
+        if (frameBytes == 0) {
+            return;
+        }
+        if (budget.isScarce()
+                && channel.getLoop().getNanoTime() - frameStartNanos >= ResponseBuffer.STALL_TIMEOUT_NANOS) {
+            channel.abort("the client does not complete its request, and " + budget.describeRefusal());
+        } else {
+            scheduleStallCheck();
+        }
+    }
+
+    void onRequest(Request request) {
+        if (frameBytes == 0) {
+            return;
+        }
+        if (GroupRequests.isStreamControl(request)) {
+            budget.release(frameBytes);
+        } else {
+            bytesByRequestId.addTo(request.getId(), frameBytes);
+        }
+        frameBytes = 0;
+    }
+
+    void onResponse(long requestId) {
+        if (!bytesByRequestId.isEmpty()) {
+            budget.release(bytesByRequestId.remove(requestId));
+        }
+    }
+
+    void close() {
+        budget.release(frameBytes + bytesByRequestId.values().longStream().sum());
+        frameBytes = 0;
+        bytesByRequestId.clear();
+    }
+}
