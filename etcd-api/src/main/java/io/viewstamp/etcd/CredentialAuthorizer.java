@@ -17,12 +17,28 @@ final class CredentialAuthorizer implements Authorizer {
     /** Where etcd's clients put the result of Authenticate. */
     private static final Metadata.Key<String> TOKEN_HEADER = Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER);
 
+    private static final Metadata.Key<String> AUTHORIZATION_HEADER =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+    private static final String BEARER_PREFIX = "Bearer ";
+
     @Override
     public void checkAccess(Attributes connection, Metadata headers, String namespace, Access access) {
-        Principal principal = authenticateCaller(connection, Objects.requireNonNullElse(headers.get(TOKEN_HEADER), ""));
+        Principal principal = authenticateCaller(connection, readToken(headers));
         if (!principal.hasRight(namespace, access == Access.READ ? Right.READ : Right.WRITE)) {
             throw EtcdErrors.PERMISSION_DENIED.asRuntimeException();
         }
+    }
+
+    /** As in etcd, the header {@code token} takes precedence, and the prefix of {@code authorization} is optional. */
+    private static String readToken(Metadata headers) {
+        String token = headers.get(TOKEN_HEADER);
+        if (token != null) {
+            return token;
+        }
+        String authorization = Objects.requireNonNullElse(headers.get(AUTHORIZATION_HEADER), "");
+        return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? authorization.substring(BEARER_PREFIX.length())
+                : authorization;
     }
 
     /** Serves Authenticate. The user is a client's name, and the password is its token, which the answer repeats. */

@@ -28,6 +28,12 @@ public final class NodeSecurity implements AutoCloseable {
     private static final long CHECK_INTERVAL_MILLIS = 500;
     private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
 
+    /**
+     * gRPC clients connect to all their endpoints, but present a token only with a call. This many such connections may
+     * stay open without a credential.
+     */
+    private static final int MAX_UNUSED_HTTP2_CONNECTIONS = 4096;
+
     private final ReloadableFiles<NodeCredentials> credentials;
     private final ReloadableFiles<AccessPolicy> policy;
     private final ClientTls clientTls;
@@ -119,7 +125,11 @@ public final class NodeSecurity implements AutoCloseable {
         Instant now = Instant.now();
         int closedCount = 0;
         String reason = "";
+        int unusedCount = 0;
         for (TlsAuthenticator connection : connections) {
+            if (connection.isUnusedHttp2Connection() && ++unusedCount <= MAX_UNUSED_HTTP2_CONNECTIONS) {
+                continue;
+            }
             try {
                 connection.recheckGrants(now);
             } catch (AuthenticationException | RuntimeException e) {

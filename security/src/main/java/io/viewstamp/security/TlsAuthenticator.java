@@ -2,6 +2,7 @@ package io.viewstamp.security;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.viewstamp.security.Verifier.Grant;
 import java.security.cert.Certificate;
@@ -27,10 +28,16 @@ final class TlsAuthenticator implements Authenticator {
     /** Each HTTP request can have another token. Only valid ones are kept, so the access file bounds the size. */
     private final Map<String, Grant> grantsByToken = new HashMap<>(2);
 
+    private volatile boolean hasNegotiatedHttp2;
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Adding a listener has no result.
     TlsAuthenticator(Channel channel, SslHandler handler, Supplier<Verifier> currentVerifier) {
         this.channel = channel;
         this.handler = handler;
         this.currentVerifier = currentVerifier;
+        handler.handshakeFuture()
+                .addListener(handshake -> hasNegotiatedHttp2 =
+                        handshake.isSuccess() && ApplicationProtocolNames.HTTP_2.equals(handler.applicationProtocol()));
     }
 
     @Override
@@ -55,6 +62,11 @@ final class TlsAuthenticator implements Authenticator {
             grantsByToken.put(token, grant);
         }
         return grant;
+    }
+
+    /** Returns true if the connection has negotiated HTTP/2, and no request has presented a valid credential yet. */
+    synchronized boolean isUnusedHttp2Connection() {
+        return grantsByToken.isEmpty() && hasNegotiatedHttp2;
     }
 
     /** Throws if the connection must be closed. Costs little unless the files have changed or a grant has expired. */

@@ -429,6 +429,17 @@ class AccessControlTest {
     }
 
     @Test
+    void etcdApiAcceptsATokenInTheAuthorizationHeader() throws IOException {
+        for (String value : List.of(WRITER_TOKEN, "Bearer " + WRITER_TOKEN, "Bearer invalid")) {
+            try (EtcdCaller etcd =
+                    new EtcdCaller(node.getEtcdAddress(), caFile, null, value).setTokenHeader("authorization")) {
+                assertThat(etcd.writeKey("orders").waitForCode())
+                        .isEqualTo(value.endsWith(WRITER_TOKEN) ? Status.Code.OK : Status.Code.UNAUTHENTICATED);
+            }
+        }
+    }
+
+    @Test
     void etcdAuthenticateAcceptsOnlyATokenOfTheNamedClient() throws IOException {
         try (EtcdCaller etcd = new EtcdCaller(node.getEtcdAddress(), caFile, null, "")) {
             Etcd.AuthenticateRequest.Builder request =
@@ -535,7 +546,17 @@ class AccessControlTest {
     }
 
     @Test
-    void connectionWithoutACredentialIsClosed() throws Exception {
+    void connectionWithoutACredentialIsClosedUnlessItIsAnUnusedEtcdConnection() throws Exception {
+        try (EtcdCaller unused = new EtcdCaller(node.getEtcdAddress(), caFile, null, WRITER_TOKEN)) {
+            unused.waitUntilConnected();
+            // The silent connections are younger by more than the interval of the node's checks.
+            Thread.sleep(1000);
+            assertSilentConnectionsAreClosed();
+            assertThat(unused.isConnected()).isTrue();
+        }
+    }
+
+    private void assertSilentConnectionsAreClosed() throws Exception {
         for (RawConnection silent : List.of(
                 new RawConnection(new Socket(
                         InetAddress.getLoopbackAddress(),

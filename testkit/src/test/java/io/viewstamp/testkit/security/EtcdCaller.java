@@ -3,6 +3,7 @@ package io.viewstamp.testkit.security;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -15,8 +16,10 @@ import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.TlsFiles;
+import io.viewstamp.testkit.cluster.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -32,6 +35,7 @@ final class EtcdCaller implements AutoCloseable {
 
     private final ManagedChannel channel;
     private final String token;
+    private String tokenHeader = "token";
 
     /** {@code caFile} is null for no TLS, and {@code files} is null for no certificate. */
     EtcdCaller(String address, Path caFile, TlsFiles files, String token) throws IOException {
@@ -50,12 +54,30 @@ final class EtcdCaller implements AutoCloseable {
         this.token = token;
     }
 
+    EtcdCaller setTokenHeader(String name) {
+        tokenHeader = name;
+        return this;
+    }
+
+    /** Connects without a call. */
+    void waitUntilConnected() {
+        Polling.waitUntil(
+                "the connection",
+                Duration.ofMillis(RawConnection.TIMEOUT_MILLIS),
+                () -> channel.getState(true) == ConnectivityState.READY);
+    }
+
+    /** A closed connection is replaced only by a call. */
+    boolean isConnected() {
+        return channel.getState(false) == ConnectivityState.READY;
+    }
+
     <Q, R> Call<R> startCall(MethodDescriptor<Q, R> method, String namespace, Q request) {
         Call<R> result = new Call<>(new CompletableFuture<>(), new CompletableFuture<>());
         Metadata headers = new Metadata();
         headers.put(Metadata.Key.of("viewstamp-namespace", Metadata.ASCII_STRING_MARSHALLER), namespace);
         if (!token.isEmpty()) {
-            headers.put(Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER), token);
+            headers.put(Metadata.Key.of(tokenHeader, Metadata.ASCII_STRING_MARSHALLER), token);
         }
         ClientCall<Q, R> call = channel.newCall(
                 method, CallOptions.DEFAULT.withDeadlineAfter(RawConnection.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
