@@ -6,7 +6,6 @@ import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
-import io.netty.util.NetUtil;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.NodeStatus;
 import java.net.InetSocketAddress;
@@ -78,9 +77,7 @@ final class ClusterCalls {
     }
 
     private static String getCalledAddress(ServerCall<?, ?> call, NamespaceSelector selector) {
-        return selector.findHostNamespace(call.getAuthority()) != null
-                ? requireNonNull(call.getAuthority())
-                : NetUtil.toSocketAddressString(
-                        (InetSocketAddress) requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)));
+        return selector.getCalledAddress(call.getAuthority(), (InetSocketAddress)
+                requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)));
     }
 }

@@ -14,6 +14,9 @@ public record EtcdAddress(String namespace, HostAndPort address) {
     /** Parses [NAMESPACE=]HOST:PORT, or throws {@link IllegalArgumentException}. */
     public static EtcdAddress parse(String text) {
         int separatorIndex = text.indexOf('=');
+        if (separatorIndex >= 0 && text.substring(0, separatorIndex).isBlank()) {
+            throw new IllegalArgumentException("address '" + text + "' has no namespace name before '='");
+        }
         return new EtcdAddress(
                 text.substring(0, Math.max(0, separatorIndex)).strip(),
                 HostAndPort.parse(text.substring(separatorIndex + 1).strip()));

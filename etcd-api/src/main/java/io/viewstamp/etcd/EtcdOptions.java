@@ -9,14 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeName the name of the node in this process
  * @param nodeAddress a HOST:PORT at which that node serves the native protocol
- * @param domain if not empty, the host name NAME.domain selects the namespace NAME
  * @param security null for listeners without TLS and authentication
  */
 public record EtcdOptions(
         String nodeName,
         String nodeAddress,
         List<EtcdAddress> listeners,
-        String domain,
+        EtcdDomain domain,
         int eventLoopCount,
         @Nullable NodeSecurity security) {
     public EtcdOptions {

@@ -3,7 +3,11 @@ package io.viewstamp.etcd;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.netty.util.NetUtil;
+import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;
+import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a call's namespace from its listener, its metadata and its host name. All that name one must agree. */
@@ -12,11 +16,11 @@ final class NamespaceSelector {
             Metadata.Key.of("viewstamp-namespace", Metadata.ASCII_STRING_MARSHALLER);
 
     private final String listenerNamespace;
-    private final String hostSuffix;
+    private final EtcdDomain domain;
 
-    NamespaceSelector(String listenerNamespace, String domain) {
+    NamespaceSelector(String listenerNamespace, EtcdDomain domain) {
         this.listenerNamespace = listenerNamespace;
-        this.hostSuffix = domain.isEmpty() ? "" : "." + domain;
+        this.domain = domain;
     }
 
     String selectNamespace(@Nullable String authority, Metadata headers) {
@@ -31,24 +35,34 @@ final class NamespaceSelector {
                 selected = mergeSelection(selected, name, "header " + NAMESPACE_HEADER.name());
             }
         }
-        String hostNamespace = findHostNamespace(authority);
-        if (hostNamespace != null) {
-            selected = mergeSelection(selected, hostNamespace, "the host name");
+        for (String name : domain.findNamespaces(authority)) {
+            selected = mergeSelection(selected, name, "the host name");
         }
-        return selected.isEmpty() ? NamespaceNames.DEFAULT : selected;
+        if (!selected.isEmpty()) {
+            return selected;
+        }
+        domain.checkUnrelated(authority);
+        headers.keys().forEach(NamespaceSelector::checkUnrelatedHeader);
+        return NamespaceNames.DEFAULT;
     }
 
-    /** Returns NAME if {@code authority} is NAME.domain with an optional port. */
-    @Nullable
-    String findHostNamespace(@Nullable String authority) {
-        if (hostSuffix.isEmpty() || authority == null) {
-            return null;
+    private static void checkUnrelatedHeader(String name) {
+        if (name.contains("viewstamp") && name.contains("space")) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription("the header '" + name + "' selects no namespace; use " + NAMESPACE_HEADER.name())
+                    .asRuntimeException();
         }
-        int portIndex = authority.lastIndexOf(':');
-        int suffixIndex = (portIndex < 0 ? authority.length() : portIndex) - hostSuffix.length();
-        return authority.regionMatches(true, suffixIndex, hostSuffix, 0, hostSuffix.length())
-                ? authority.substring(0, suffixIndex)
-                : null;
+    }
+
+    /** Returns the HOST:PORT under which a caller with {@code authority} reaches the same namespace on this node. */
+    String getCalledAddress(@Nullable String authority, InetSocketAddress localAddress) {
+        List<String> names = domain.findNamespaces(authority);
+        if (authority == null || names.isEmpty()) {
+            return NetUtil.toSocketAddressString(localAddress);
+        }
+        return HostAndPort.isValid(authority)
+                ? authority
+                : domain.getHostName(names.getFirst()) + ":" + localAddress.getPort();
     }
 
     /** Returns true if a call with {@code headers} to {@code listener}, on any node, selects {@code namespace}. */
@@ -69,8 +83,8 @@ final class NamespaceSelector {
         }
         if (!selected.isEmpty() && !selected.equals(name)) {
             throw Status.INVALID_ARGUMENT
-                    .withDescription(source + " selects namespace '" + name
-                            + "', but the listener or a header selects '" + selected + "'")
+                    .withDescription(
+                            source + " selects namespace '" + name + "', but another selector names '" + selected + "'")
                     .asRuntimeException();
         }
         return name;

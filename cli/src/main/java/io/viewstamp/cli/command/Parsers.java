@@ -2,6 +2,7 @@ package io.viewstamp.cli.command;
 
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.etcd.EtcdAddress;
+import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.protocol.HostAndPort;
 import java.time.Duration;
 import java.util.function.Function;
@@ -26,6 +27,7 @@ public final class Parsers {
                 .registerConverter(Duration.class, Durations::parse)
                 .registerConverter(HostAndPort.class, toConverter(text -> HostAndPort.parse(text.strip())))
                 .registerConverter(EtcdAddress.class, toConverter(EtcdAddress::parse))
+                .registerConverter(EtcdDomain.class, toConverter(EtcdDomain::parse))
                 .registerConverter(FencingToken.class, Parsers::parseFence);
     }
 

@@ -8,6 +8,7 @@ import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.etcd.EtcdAddress;
+import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;
@@ -98,7 +99,11 @@ public final class DevCommand extends BaseCommand {
                         endpoints.get(index),
                         httpAddresses.get(index));
                 runner.startEtcdApi(
-                        name, endpoints.get(index), List.of(new EtcdAddress("", etcdAddresses.get(index))), "", 1);
+                        name,
+                        endpoints.get(index),
+                        List.of(new EtcdAddress("", etcdAddresses.get(index))),
+                        EtcdDomain.NONE,
+                        1);
             }
             if (runner.runUnlessStopped(() -> prepareCluster(endpoints))) {
                 printInstructions(endpoints, httpAddresses.getFirst(), etcdAddresses.getFirst());

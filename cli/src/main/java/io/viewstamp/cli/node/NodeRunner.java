@@ -4,6 +4,7 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.Signal;
 import io.viewstamp.etcd.EtcdAddress;
+import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.EtcdServer;
 import io.viewstamp.monitoring.MonitoringOptions;
@@ -73,7 +74,7 @@ final class NodeRunner implements AutoCloseable {
     }
 
     void startEtcdApi(
-            String nodeName, String nodeAddress, List<EtcdAddress> addresses, String domain, int eventLoopCount) {
+            String nodeName, String nodeAddress, List<EtcdAddress> addresses, EtcdDomain domain, int eventLoopCount) {
         try {
             etcdServers.add(EtcdServer.start(
                     new EtcdOptions(nodeName, nodeAddress, addresses, domain, eventLoopCount, security)));

@@ -6,6 +6,7 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.OptionSources;
 import io.viewstamp.etcd.EtcdAddress;
+import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.Identity;
 import io.viewstamp.security.NodeSecurity;
@@ -118,7 +119,7 @@ public final class ServerCommand extends BaseCommand {
             names = "--etcd-domain",
             paramLabel = "DOMAIN",
             description = "An etcd client that connects to the host NAME.DOMAIN uses the namespace NAME.")
-    String etcdDomain = "";
+    EtcdDomain etcdDomain = EtcdDomain.NONE;
 
     @Mixin
     SecurityOptions securityOptions = new SecurityOptions();

@@ -29,6 +29,7 @@ class EtcdNamespaceSelectionTest {
                 putKey("by-listener", dedicated, dedicated, "");
                 putKey("by-header", shared, shared, "billing");
                 putKey("by-host", shared, "billing.etcd.test:2379", "");
+                putKey("by-absolute-host", shared, "billing.etcd.test.:2379", "");
                 putKey("by-all", dedicated, "billing.ETCD.test", "billing");
                 putKey("by-none", shared, "billing.other.test", "");
                 assertThatThrownBy(() -> putKey("conflict", dedicated, dedicated, "default"))
@@ -41,7 +42,7 @@ class EtcdNamespaceSelectionTest {
                         .hasMessageContainingAll("FAILED_PRECONDITION", "absent");
 
                 assertThat(listKeys(cluster, "billing"))
-                        .containsExactly("by-all", "by-header", "by-host", "by-listener");
+                        .containsExactly("by-absolute-host", "by-all", "by-header", "by-host", "by-listener");
                 assertThat(listKeys(cluster, "default")).containsExactly("by-none");
                 assertThat(listClientUrls(dedicated, dedicated, "")).containsExactly("http://" + dedicated);
                 assertThat(listClientUrls(shared, "billing.etcd.test:2379", "")).containsExactly("http://" + dedicated);
