@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -56,6 +59,15 @@ class BackupTest {
     }
 
     private Response.Builder answerRequest(Request request) {
+        if (request.hasGetNamespaceInfo()) {
+            return Response.newBuilder()
+                    .setGetNamespaceInfo(NamespaceInfo.newBuilder().setSuccessorDelayMillis(90_000));
+        }
+        if (request.getAdmin().hasStatus()) {
+            return Response.newBuilder()
+                    .setAdmin(AdminResponse.newBuilder()
+                            .setStatus(ClusterStatus.newBuilder().setClusterId(7)));
+        }
         if (request.hasAdmin()) {
             adminRequests.add(request.getAdmin());
             return Response.newBuilder()
@@ -84,6 +96,10 @@ class BackupTest {
                         .setNamespace("copy")
                         .setGroupId(8)
                         .setBackupRevision(20)
+                        .setSource(BackupSource.newBuilder()
+                                .setClusterId(7)
+                                .setNamespace("source")
+                                .setSuccessorDelayMillis(90_000))
                         .build());
     }
 
@@ -107,8 +123,8 @@ class BackupTest {
     @Test
     void unknownVersionIsNamed() throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        bytes[11] = 2;
+        bytes[11] = 3;
         Files.write(file, bytes);
-        assertThatThrownBy(this::restoreBackup).hasMessageContaining("format version 2, expected 1");
+        assertThatThrownBy(this::restoreBackup).hasMessageContaining("format version 3, expected 1 to 2");
     }
 }

@@ -22,6 +22,8 @@ public final class Limits {
     public static final long MAX_SHARD_TIMEOUT_MILLIS = 24 * 60 * 60 * 1000;
 
     public static final long DEFAULT_RELEASE_TIMEOUT_MILLIS = 30_000;
+    /** The replacement of a namespace waits out the ephemeral keys of sessions with at most this TTL. */
+    public static final long MAX_LOCK_TTL_MILLIS = 300_000;
 
     /** A client sends request number n only when n is below its lowest pending number plus this count. */
     public static final int MAX_PENDING_WRITES_PER_CLIENT = 4096;

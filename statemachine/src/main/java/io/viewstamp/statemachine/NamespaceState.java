@@ -75,7 +75,8 @@ final class NamespaceState {
                 .setFeatureLevel(featureLevel)
                 .setSessionCount(sessions.getSessions().size())
                 .setLongestGrantTtlMillis(
-                        lifecycle == NamespaceInfo.Lifecycle.SEALED ? elections.getLongestGrantTtlMillis() : 0)
+                        lifecycle == NamespaceInfo.Lifecycle.SEALED ? GrantDelay.computeAfterSeal(this) : 0)
+                .setSuccessorDelayMillis(GrantDelay.computeWithoutSeal(this))
                 .addAllShardSets(elections.getShardSetNames())
                 .build();
     }

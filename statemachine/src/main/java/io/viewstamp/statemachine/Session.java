@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.Limits;
 import java.util.TreeMap;
 
 /** The replicated state of one session. Its deadline is not replicated; see {@link SessionTimers}. */
@@ -22,6 +23,12 @@ final class Session {
         this.id = id;
         this.generation = generation;
         this.ttlMillis = ttlMillis;
+    }
+
+    /** Returns how long a successor of the namespace waits for the locks that this session may hold. */
+    long getLockWaitMillis() {
+        // A longer TTL expires data, such as Kubernetes events after an hour; waiting for it would be an outage.
+        return ttlMillis <= Limits.MAX_LOCK_TTL_MILLIS ? ttlMillis : Limits.MAX_CANDIDATE_TTL_MILLIS;
     }
 
     boolean isIdle() {

@@ -8,6 +8,7 @@ import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ final class SessionTable {
 
     /** In the order of opening, which a snapshot preserves. */
     private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final TreeMap<Long, Integer> sessionCountsByLockWait = new TreeMap<>();
 
     private int idleSessionCount;
     long nextSessionId = 1;
@@ -73,13 +76,24 @@ final class SessionTable {
             id = nextSessionId++;
         }
         Session session = new Session(id, generation, request.getTtlMillis());
-        sessions.put(id, session);
+        addSession(session);
         return session;
+    }
+
+    private void addSession(Session added) {
+        sessions.put(added.id, added);
+        sessionCountsByLockWait.merge(added.getLockWaitMillis(), 1, Integer::sum);
+    }
+
+    long getLongestLockWaitMillis() {
+        return sessionCountsByLockWait.isEmpty() ? 0 : sessionCountsByLockWait.lastKey();
     }
 
     void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);
+        sessionCountsByLockWait.computeIfPresent(
+                session.getLockWaitMillis(), (_, count) -> count == 1 ? null : count - 1);
     }
 
     void markAllIdle() {
@@ -124,7 +138,7 @@ final class SessionTable {
             Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis());
             session.idleSinceMillis = state.getIdleSinceMillis();
             idleSessionCount += session.isIdle() ? 1 : 0;
-            sessions.put(session.id, session);
+            addSession(session);
         }
     }
 }

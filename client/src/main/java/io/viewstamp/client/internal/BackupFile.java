@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.BackupProgress;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
@@ -28,18 +29,18 @@ import java.util.zip.CheckedOutputStream;
  * The backup format. Numbers are big-endian.
  *
  * <pre>
- * header   "VSBACKUP", version (4 bytes), revision (8), checksum (4)
+ * header   "VSBACKUP", version (4 bytes), revision (8), length (2), BackupSource, checksum (4)
  * block    length (4), ImportRequest, checksum (4); repeated
  * trailer  length 0 (4), checksum (4)
  * </pre>
  *
  * Each checksum is the CRC-32C of all data before it except earlier checksums, so it also detects a missing, repeated
- * or reordered block.
+ * or reordered block. The header of version 1 has no length and no BackupSource.
  */
 final class BackupFile {
     private static final long MAGIC =
             ByteBuffer.wrap("VSBACKUP".getBytes(StandardCharsets.US_ASCII)).getLong();
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     /** A block of this size plus the largest entry still fits one request. */
     private static final int TARGET_BLOCK_BYTES = 256 * 1024;
@@ -47,17 +48,24 @@ final class BackupFile {
     /** Bounds the framing of an entry inside a block. */
     private static final int ENTRY_FRAMING_BYTES = 8;
 
+    record Summary(BackupSource source, BackupProgress total) {}
+
     private BackupFile() {}
 
     /** Verifies {@code file} while it passes each block, and the progress including it, to {@code consumer}. */
-    static BackupProgress readBlocks(Path file, BiConsumer<ImportRequest, BackupProgress> consumer) throws IOException {
+    static Summary readBlocks(Path file, BiConsumer<ImportRequest, BackupProgress> consumer) throws IOException {
         try (DataInputStream unchecked = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             CRC32C checksum = new CRC32C();
             DataInputStream input = new DataInputStream(new CheckedInputStream(unchecked, checksum));
             require(input.readLong() == MAGIC, file, "is not a Viewstamp backup");
             int version = input.readInt();
-            require(version == VERSION, file, "has format version " + version + ", expected " + VERSION);
+            require(
+                    version >= 1 && version <= VERSION,
+                    file,
+                    "has format version " + version + ", expected 1 to " + VERSION);
             BackupProgress progress = new BackupProgress(input.readLong(), 0, 0);
+            byte[] source = new byte[version == 1 ? 0 : input.readUnsignedShort()];
+            input.readFully(source);
             require(unchecked.readInt() == (int) checksum.getValue(), file, "has a checksum mismatch in its header");
             while (true) {
                 int blockBytes = input.readInt();
@@ -73,7 +81,7 @@ final class BackupFile {
                         "has a checksum mismatch after " + progress.keyCount() + " keys");
                 if (blockBytes == 0) {
                     require(unchecked.read() < 0, file, "has data after its trailer");
-                    return progress;
+                    return new Summary(BackupSource.parseFrom(source), progress);
                 }
                 ImportRequest block = ImportRequest.parseFrom(bytes);
                 for (KeyValue keyValue : block.getKeyValuesList()) {
@@ -116,13 +124,15 @@ final class BackupFile {
         private int blockBytes;
         private BackupProgress progress;
 
-        Writer(OutputStream stream, long revision) throws IOException {
+        Writer(OutputStream stream, long revision, BackupSource source) throws IOException {
             unchecked = new DataOutputStream(new BufferedOutputStream(stream));
             output = new DataOutputStream(new CheckedOutputStream(unchecked, checksum));
             progress = new BackupProgress(revision, 0, 0);
             output.writeLong(MAGIC);
             output.writeInt(VERSION);
             output.writeLong(revision);
+            output.writeShort(source.getSerializedSize());
+            output.write(source.toByteArray());
             unchecked.writeInt((int) checksum.getValue());
         }
 

@@ -12,12 +12,14 @@ import io.viewstamp.client.core.Durations;
 import io.viewstamp.client.core.Failures;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.StatusRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -68,9 +70,10 @@ final class DefaultAdmin implements Admin {
     public BackupProgress backupNamespace(String name, OutputStream output, Consumer<BackupProgress> progress)
             throws IOException {
         Namespace namespace = client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+        BackupSource source = describeSource(namespace);
         Page page = namespace.getRange(KeyRange.all(), BACKUP_PAGE_KEY_COUNT);
         Namespace snapshot = namespace.atRevision(page.revision());
-        BackupFile.Writer writer = new BackupFile.Writer(output, page.revision());
+        BackupFile.Writer writer = new BackupFile.Writer(output, page.revision(), source);
         while (true) {
             for (Entry entry : page.entries()) {
                 if (entry.sessionId() == 0) {
@@ -86,9 +89,21 @@ final class DefaultAdmin implements Admin {
         }
     }
 
+    private BackupSource describeSource(Namespace namespace) {
+        long successorDelayMillis = namespace.getInfo().getSuccessorDelayMillis();
+        StatusRequest.Builder status = StatusRequest.newBuilder().setLocalOnly(true);
+        return BackupSource.newBuilder()
+                .setClusterId(call(AdminRequest.newBuilder().setStatus(status))
+                        .getStatus()
+                        .getClusterId())
+                .setNamespace(namespace.getName())
+                .setSuccessorDelayMillis(successorDelayMillis)
+                .build();
+    }
+
     @Override
     public BackupProgress verifyBackup(Path file) throws IOException {
-        return BackupFile.readBlocks(file, (block, blockProgress) -> {});
+        return BackupFile.readBlocks(file, (block, blockProgress) -> {}).total();
     }
 
     @Override
@@ -106,7 +121,7 @@ final class DefaultAdmin implements Admin {
                         .setRestore(true)
                         .build())
                 .getGroupId();
-        BackupProgress imported = BackupFile.readBlocks(file, (block, blockProgress) -> {
+        BackupFile.Summary imported = BackupFile.readBlocks(file, (block, blockProgress) -> {
             call(AdminRequest.newBuilder()
                     .setImportKeys(ImportKeysRequest.newBuilder()
                             .setNamespace(name)
@@ -114,15 +129,16 @@ final class DefaultAdmin implements Admin {
                             .setKeys(block)));
             progress.accept(blockProgress);
         });
-        if (!imported.equals(total)) {
+        if (!imported.total().equals(total)) {
             throw new IOException(
-                    "backup file " + file + " changed during the restore: " + total + " became " + imported);
+                    "backup file " + file + " changed during the restore: " + total + " became " + imported.total());
         }
         call(AdminRequest.newBuilder()
                 .setFinishRestore(FinishRestoreRequest.newBuilder()
                         .setNamespace(name)
                         .setGroupId(groupId)
-                        .setBackupRevision(total.revision())));
+                        .setBackupRevision(total.revision())
+                        .setSource(imported.source())));
         return total;
     }
 }

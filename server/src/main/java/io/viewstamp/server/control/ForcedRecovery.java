@@ -91,7 +91,7 @@ final class ForcedRecovery {
                             entry.record().getActive().getActivation().getQuotaBytes());
                     long grantDelayMillis = info.getLifecycle() == Lifecycle.SEALED
                             ? info.getLongestGrantTtlMillis()
-                            : Limits.MAX_CANDIDATE_TTL_MILLIS;
+                            : NamespaceLifecycle.limitGrantDelay(info.getSuccessorDelayMillis());
                     return lifecycle
                             .startPendingGroup(
                                     entry,

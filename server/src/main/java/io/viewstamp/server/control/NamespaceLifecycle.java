@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.ActivateRequest;
+import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.CreateNamespaceRequest;
@@ -99,7 +100,8 @@ final class NamespaceLifecycle {
                 update.getPendingBuilder().setImporting(true);
                 return store.update(started, update);
             }
-            long startRevision = record.getSealedRevision() + 1;
+            // A watch of the sealed group resumes at the revision after the sealed one, which must be compacted.
+            long startRevision = record.getSealedRevision() == 0 ? 1 : record.getSealedRevision() + 2;
             // A rebuilt catalog lacks the sealed revisions.
             return commitActive(started, store.isRebuilt() ? computeStartRevision(started, 0) : startRevision, 0);
         });
@@ -115,9 +117,18 @@ final class NamespaceLifecycle {
                 || !record.getPending().getImporting()) {
             throw createNoRestoreFailure(request.getGroupId());
         }
-        // Without a seal in this catalog, leaders of the group that was backed up may still be running.
-        long grantDelayMillis = record.getSealedRevision() > 0 ? 0 : Limits.MAX_CANDIDATE_TTL_MILLIS;
+        // A deletion has waited for the leaders of all earlier groups of this name in this cluster, and for no others.
+        BackupSource source = request.getSource();
+        boolean isSourceSealed = record.getSealedRevision() > 0
+                && source.getClusterId() == context.manager().getClusterId()
+                && source.getNamespace().equals(entry.namespace());
+        long grantDelayMillis = isSourceSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis());
         return commitActive(entry, computeStartRevision(entry, request.getBackupRevision()), grantDelayMillis);
+    }
+
+    /** Returns the grant delay after an unsealed group that reported {@code successorDelayMillis}, or 0 for nothing. */
+    static long limitGrantDelay(long successorDelayMillis) {
+        return Math.clamp(successorDelayMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, Limits.MAX_LOCK_TTL_MILLIS);
     }
 
     static ControlException createNoRestoreFailure(long groupId) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DisasterRecoveryTest {
@@ -161,7 +162,12 @@ class DisasterRecoveryTest {
             cluster.getNode(cluster.getStatus("n1").getCatalog().getPrimary()).reboot();
             cluster.runForMillis(3_000);
             cluster.run("n2", importKeys(restoredId, backup));
-            cluster.run("n3", finishRestore("orders", restoredId, backup));
+            AdminRequest.Builder finish = finishRestore("orders", restoredId, backup);
+            finish.getFinishRestoreBuilder()
+                    .getSourceBuilder()
+                    .setClusterId(cluster.getStatus("n1").getClusterId())
+                    .setNamespace("orders");
+            cluster.run("n3", finish);
 
             assertThat(cluster.getValues(restoredId, "key")).containsExactly("value");
             assertThat(cluster.callGroup(restoredId, Requests.putFenced(backedUpToken))
@@ -183,6 +189,28 @@ class DisasterRecoveryTest {
 
         assertThat(cluster.campaign(groupId, 1_000)).isZero();
         cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
+        assertThat(cluster.campaign(groupId, 1_000)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, default, 0, 60000", "true, orders, 60000, 60000", "false, default, 120000, 120000"})
+    void restoreDelaysGrantsIfTheDeletedNamespaceIsNotTheSourceOfTheBackup(
+            boolean isSameCluster, String sourceNamespace, long successorDelayMillis, long expectedDelayMillis) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        cluster.run("n1", Requests.delete("default"));
+        long groupId = startRestore(cluster, "default");
+        AdminRequest.Builder finish = finishRestore("default", groupId, RangeResponse.getDefaultInstance());
+        finish.getFinishRestoreBuilder()
+                .getSourceBuilder()
+                .setClusterId(cluster.getStatus("n1").getClusterId() + (isSameCluster ? 0 : 1))
+                .setNamespace(sourceNamespace)
+                .setSuccessorDelayMillis(successorDelayMillis);
+
+        cluster.run("n1", finish);
+
+        cluster.runForMillis(expectedDelayMillis - 3_000);
+        assertThat(cluster.campaign(groupId, 1_000)).isZero();
+        cluster.runForMillis(6_000);
         assertThat(cluster.campaign(groupId, 1_000)).isPositive();
     }
 
