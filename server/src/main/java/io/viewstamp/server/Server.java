@@ -56,7 +56,7 @@ public final class Server implements AutoCloseable {
                 environment,
                 runtime,
                 new NodeBudget(name, options.limits()),
-                options.observer());
+                TimingLog.startIfEnabled(options.observer(), runtime.getReplicaLoops()));
     }
 
     /**

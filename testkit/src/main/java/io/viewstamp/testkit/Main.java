@@ -6,6 +6,7 @@ import io.viewstamp.testkit.bench.BenchCommand;
 import io.viewstamp.testkit.promises.CheckPromisesCommand;
 import io.viewstamp.testkit.scenario.ScenarioCommand;
 import java.time.Duration;
+import java.time.Instant;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,8 +43,16 @@ public final class Main {
     static CommandLine createCommandLine() {
         return Parsers.configure(new CommandLine(new Main()))
                 .registerConverter(Duration.class, Main::parseDuration)
+                .registerConverter(Instant.class, Main::parseTime)
                 .setExitCodeExceptionMapper(error ->
                         error instanceof CommandLine.ParameterException ? EXIT_INVALID_INPUT : EXIT_INCOMPLETE);
+    }
+
+    /** A number is seconds since 1970. */
+    private static Instant parseTime(String text) {
+        return text.matches("[0-9.]+")
+                ? Instant.ofEpochMilli(Math.round(1000 * Double.parseDouble(text)))
+                : Instant.parse(text);
     }
 
     /** A number without a unit is seconds. */

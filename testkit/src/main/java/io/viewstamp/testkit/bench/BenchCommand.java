@@ -3,23 +3,30 @@ package io.viewstamp.testkit.bench;
 import io.viewstamp.testkit.calls.CallsCommand;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
+import io.viewstamp.testkit.cluster.PacketFilter;
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
 import io.viewstamp.testkit.driver.Driver;
+import io.viewstamp.testkit.driver.ViewstampDriver;
+import io.viewstamp.testkit.etcd.EtcdDriver;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.LoadSettings;
+import io.viewstamp.testkit.stages.StageAttribution;
 import io.viewstamp.testkit.workload.Workload;
 import io.viewstamp.testkit.workload.Workloads;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -30,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Runs a workload, checks every answer and reports rates and latencies.",
-        subcommands = CallsCommand.class)
+        subcommands = {CallsCommand.class, LatencyCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
     @Spec
@@ -39,7 +46,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "WORKLOAD",
-            description = "forlane, forlane-small, capacity, capacity-single or a file.")
+            description = "forlane, forlane-dense, forlane-third, forlane-small, capacity, capacity-single,"
+                    + " failover-light or a file.")
     private String workloadName = "";
 
     @Option(names = "--system", paramLabel = "NAME", description = "The system under test. Default: viewstamp.")
@@ -70,24 +78,14 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Drives only part I, from 0, of the workload's namespaces, so that N machines drive all.")
     private @Nullable String part;
 
-    @Option(
-            names = "--start-at",
-            paramLabel = "TIME",
-            description = "When the measured time begins, such as 2030-01-01T12:00:00Z. The warm-up ends then.")
-    private @Nullable Instant startTime;
+    @Mixin
+    private RateOptions rateOptions = new RateOptions();
 
-    @Option(
-            names = "--rate-factors",
-            paramLabel = "LIST",
-            split = ",",
-            description = "Divides the measured time into equal steps at these multiples of the rate. Default: 1.")
-    private List<Double> rateFactors = List.of(1.0);
+    @Mixin
+    private FaultOptions faultOptions = new FaultOptions();
 
-    @Option(
-            names = "--latency-log",
-            paramLabel = "FILE",
-            description = "Writes an HdrHistogram log of the measured time, by namespace and 5 s interval.")
-    private @Nullable Path latencyLog;
+    @Option(names = "--stages", description = "Attributes the time of the slowest 1%% of operations to stages.")
+    private boolean stages;
 
     @Option(names = "--output-directory", paramLabel = "DIR", description = "Keeps the node logs and the history here.")
     private @Nullable Path outputDirectory;
@@ -107,61 +105,111 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Uses mutual TLS between nodes, and client certificates.")
     private boolean tls;
 
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "Connects to --endpoints with TLS. DIR has ca.crt, client-admin.crt and client-admin.key.")
+    private @Nullable Path credentialDirectory;
+
+    @Option(
+            names = "--no-native-client",
+            description = "Runs the clients on NIO and the JDK's TLS, as without Netty's native libraries.")
+    private boolean noNativeClient;
+
     @Option(names = "--json", description = "Prints the result as one JSON object.")
     private boolean json;
 
     private @Nullable ClusterCredentials credentials;
+    private Path logDirectory;
+    private Driver driver;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (workloadName.isEmpty()) {
             throw new ParameterException(spec.commandLine(), "Missing required parameter: 'WORKLOAD'");
         }
-        if (!tls) {
-            return runBenchmark();
-        }
-        if (!endpoints.isEmpty()) {
-            throw new ParameterException(
-                    spec.commandLine(), "--tls starts its own cluster, so it excludes --endpoints");
-        }
-        try (TemporaryDirectory directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
-            credentials = ClusterCredentials.createDirectory(directory.getPath());
-            return runBenchmark();
+        try (TemporaryDirectory scratch = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
+            logDirectory = Objects.requireNonNullElse(outputDirectory, scratch.getPath());
+            Workload workload;
+            try {
+                driver = Driver.forSystem(system);
+                workload = loadWorkload();
+                checkOptions(workload);
+                if (workload.tls()) {
+                    credentials = credentialDirectory == null
+                            ? ClusterCredentials.createDirectory(scratch.getPath())
+                            : new ClusterCredentials(credentialDirectory);
+                    driver = driver.withCredentials(credentials);
+                }
+            } catch (IllegalArgumentException | UncheckedIOException e) {
+                throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+            }
+            return endpoints.isEmpty()
+                    ? runOnOwnCluster(workload)
+                    : runWorkload(workload, null, new CoreAssignment(List.of(), List.of()));
         }
     }
 
-    private int runBenchmark() throws IOException, InterruptedException {
-        Workload workload;
-        Driver driver;
-        try {
-            workload = loadWorkload();
-            driver = credentials == null
-                    ? Driver.forSystem(system)
-                    : Driver.forSystem(system).withCredentials(credentials);
-        } catch (IllegalArgumentException e) {
-            throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    private void checkOptions(Workload workload) {
+        rateOptions.checkOptions(workload);
+        boolean hasFaults = !faultOptions.listFaults().isEmpty();
+        if ((hasFaults || stages) && (!endpoints.isEmpty() || workload.capacitySearch())) {
+            throw new IllegalArgumentException(
+                    "--faults and --stages exclude --endpoints, and need --rate with a capacity workload");
+        }
+        if ((stages && !system.equals(ViewstampDriver.NAME)) || (hasFaults && system.equals(EtcdDriver.SHARDED_NAME))) {
+            throw new IllegalArgumentException(
+                    "system=" + system + " does not support " + (stages ? "--stages" : "--faults"));
+        }
+        if ((workload.tls() && !endpoints.isEmpty()) != (credentialDirectory != null)) {
+            throw new IllegalArgumentException(
+                    "TLS with --endpoints needs --credentials, which applies to nothing else");
         }
         if (outputDirectory != null && Files.exists(outputDirectory.resolve("history"))) {
-            throw new ParameterException(
-                    spec.commandLine(), "--output-directory=" + outputDirectory + " already contains a history");
+            throw new IllegalArgumentException("--output-directory=" + outputDirectory + " already contains a history");
         }
-        if (!endpoints.isEmpty()) {
-            return runWorkload(workload, null, new CoreAssignment(List.of(), List.of()));
+    }
+
+    private int runOnOwnCluster(Workload workload) throws IOException, InterruptedException {
+        boolean partitioned = faultOptions.listFaults().contains(Fault.PARTITION);
+        if (partitioned) {
+            try {
+                PacketFilter.checkAvailable();
+            } catch (IllegalStateException e) {
+                throw new ParameterException(
+                        spec.commandLine(), "the fault 'partition' needs root, ip and nft, but " + e.getMessage(), e);
+            }
+            if (!PacketFilter.hasPrivateNetwork()) {
+                return PacketFilter.relaunchInPrivateNetwork();
+            }
         }
         CoreAssignment cores = CoreAssignment.assignCores(
                 CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount());
-        try (TemporaryDirectory scratch = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
-                Driver.Cluster cluster = driver.startCluster(new Driver.Layout(
-                        workload.nodeCount(),
-                        cores.coresByNode(),
-                        nodeJvmOptions,
-                        outputDirectory == null ? scratch.getPath() : outputDirectory))) {
+        List<String> jvmOptions = new ArrayList<>(stages ? StageAttribution.NODE_JVM_OPTIONS : List.of());
+        jvmOptions.addAll(nodeJvmOptions);
+        try (Driver.Cluster cluster = driver.startCluster(new Driver.Layout(
+                workload.nodeCount(),
+                cores.coresByNode(),
+                jvmOptions,
+                logDirectory,
+                partitioned,
+                faultOptions.shortTimeouts))) {
             try {
                 return runWorkload(workload, cluster, cores);
             } finally {
                 cluster.getUnexpectedExits().forEach(spec.commandLine().getErr()::println);
             }
         }
+    }
+
+    private List<String> listGeneratorJvmOptions() {
+        List<String> options =
+                new ArrayList<>(stages ? StageAttribution.listGeneratorJvmOptions(logDirectory) : List.of());
+        if (noNativeClient) {
+            options.addAll(List.of("-Dio.netty.transport.noNative=true", "-Dio.netty.handler.ssl.noOpenSsl=true"));
+        }
+        options.addAll(generatorJvmOptions);
+        return options;
     }
 
     private Workload loadWorkload() {
@@ -176,13 +224,11 @@ public final class BenchCommand implements Callable<Integer> {
             workload = workload.withField("part_count", Integer.parseInt(part.substring(part.indexOf('/') + 1)))
                     .withField("part_index", Integer.parseInt(part.substring(0, part.indexOf('/'))));
         }
-        if (!rateFactors.stream().allMatch(factor -> factor > 0 && Double.isFinite(factor))) {
-            throw new IllegalArgumentException("--rate-factors=" + rateFactors + " must all be positive");
+        if (tls || credentialDirectory != null) {
+            workload = workload.withField("tls", true);
         }
-        if (workload.capacitySearch()
-                && (startTime != null || latencyLog != null || !rateFactors.equals(List.of(1.0)))) {
-            throw new IllegalArgumentException(
-                    "--start-at, --rate-factors and --latency-log need --rate with workload=" + workloadName);
+        if (!driver.hasShardSets()) {
+            workload = workload.withField("shard_set_fraction", 0);
         }
         if (duration != null) {
             workload = workload.withField("duration_seconds", duration.toMillis() / 1000.0);
@@ -197,7 +243,10 @@ public final class BenchCommand implements Callable<Integer> {
         LoadSettings settings = LoadSettings.create(
                         workload, cluster == null ? endpoints : cluster.getEndpoints(), seed)
                 .withTarget(system, prefix)
-                .withJvmOptions(generatorJvmOptions);
+                .withJvmOptions(listGeneratorJvmOptions());
+        if (!faultOptions.listFaults().isEmpty()) {
+            settings = settings.withAttemptTimeout(driver.getAttemptTimeout(faultOptions.shortTimeouts));
+        }
         if (credentials != null) {
             settings = settings.withCredentials(credentials);
         }
@@ -214,7 +263,7 @@ public final class BenchCommand implements Callable<Integer> {
         Report report = new Report()
                 .addField("workload", workload.name())
                 .addField("system", system)
-                .addField("tls", tls)
+                .addField("tls", workload.tls())
                 .addField("seed", seed);
         try (LoadRun run = new LoadRun(createSettings(workload, cluster, cores))) {
             run.createNamespaces();
@@ -223,7 +272,10 @@ public final class BenchCommand implements Callable<Integer> {
             if (workload.capacitySearch()) {
                 benchmark.searchCapacity(cores.countServerCores());
             } else {
-                benchmark.measureFixedRate(startTime, rateFactors, latencyLog);
+                benchmark.measureFixedRate(
+                        rateOptions,
+                        faultOptions,
+                        stages && cluster != null ? new StageReporter(run, cluster, logDirectory) : null);
             }
             CheckResult verdict = run.finishAndCheck();
             int exitedNodeCount =
@@ -235,6 +287,9 @@ public final class BenchCommand implements Callable<Integer> {
                     .addField("failed_watch_count", run.getFailedWatchCount())
                     .addField("exited_node_count", exitedNodeCount)
                     .addVerdict(verdict)
+                    .addSummary(
+                            "total expired=%s exited=%s violations=%s",
+                            run.getExpiredSessionCount(), exitedNodeCount, verdict.violationCount())
                     .print(spec.commandLine().getOut(), json);
             if (outputDirectory != null) {
                 run.saveHistory(outputDirectory.resolve("history"));

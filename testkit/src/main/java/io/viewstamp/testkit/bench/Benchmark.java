@@ -2,20 +2,25 @@ package io.viewstamp.testkit.bench;
 
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverAdmin.GroupPosition;
+import io.viewstamp.testkit.load.LatencyDistribution;
+import io.viewstamp.testkit.load.LatencyLog;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.WindowStatistics;
+import io.viewstamp.testkit.stages.StageAttribution;
 import io.viewstamp.testkit.workload.NamespacePlan;
 import io.viewstamp.testkit.workload.Workload;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +31,7 @@ final class Benchmark {
     private static final double CAPACITY_P99_LIMIT_MILLIS = 10;
     private static final Duration STEP_WARM_UP = Duration.ofSeconds(1);
 
-    private record Measurement(WindowStatistics window, double serverCores, double generatorCores) {}
+    private record Measurement(WindowStatistics window, CpuTimes.Usage cpuUsage) {}
 
     private final Workload workload;
     private final LoadRun run;
@@ -41,33 +46,69 @@ final class Benchmark {
         this.report = report;
     }
 
-    /** {@code startTime} is null to begin the warm-up at once. */
-    void measureFixedRate(@Nullable Instant startTime, List<Double> rateFactors, @Nullable Path latencyLog)
+    /** {@code stageReporter} is null unless the slowest operations are to be attributed. */
+    void measureFixedRate(RateOptions options, FaultOptions faultOptions, @Nullable StageReporter stageReporter)
             throws IOException, InterruptedException {
         Map<String, GroupPosition> before;
-        if (startTime == null) {
+        if (options.startTime == null) {
             run.startLoadWithWarmUp(toDuration(workload.warmUpSeconds()));
             before = getGroupPositions();
         } else {
             // A status request to a loaded cluster could delay the start.
             before = getGroupPositions();
-            warmUpUntil(startTime);
+            warmUpUntil(options.startTime);
         }
+        Map<String, Driver.Placement> placements =
+                stageReporter == null || cluster == null ? Map.of() : FaultSequence.readPlacements(run, cluster);
         LOG.info("measuring for {} s", workload.durationSeconds());
         Instant now = Instant.now();
-        Instant windowStart = Objects.requireNonNullElse(startTime, now);
+        Instant windowStart = Objects.requireNonNullElse(options.startTime, now);
         long startNanos = System.nanoTime() + Duration.between(now, windowStart).toNanos();
-        Measurement measurement = measureAndStop(startNanos, rateFactors);
-        if (latencyLog != null) {
-            long endNanos = startNanos + toDuration(workload.durationSeconds()).toNanos();
-            run.writeLatencyLog(latencyLog, startNanos, endNanos, windowStart);
+        long endNanos = startNanos + getDurationNanos();
+        CpuTimes.Usage cpuUsage = offerRates(startNanos, options.rateFactors);
+        GroupChanges groupChanges = GroupChanges.countBetween(before, getGroupPositions());
+        List<FaultSequence.Episode> episodes = runFaults(faultOptions);
+        run.stopLoad();
+
+        if (options.latencyLog != null) {
+            LatencyLog.writeFile(
+                    options.latencyLog,
+                    run.openHistory(),
+                    new LatencyLog.Period(startNanos, endNanos, windowStart, options.latencyInterval));
         }
-        reportMeasurement(measurement);
+        WindowStatistics window = run.measureWindow(startNanos, endNanos, _ -> true);
+        reportMeasurement(new Measurement(window, cpuUsage), groupChanges);
         if (workload.shardCount() > 0) {
-            report.addLatencies("handoff", measurement.window().getHandoffs())
-                    .addField("lost_grant_count", measurement.window().getLostGrantCount());
+            report.addLatencies("handoff", window.getHandoffs())
+                    .addField("lost_grant_count", window.getLostGrantCount())
+                    .addSummary("handoff p99=%s", window.getHandoffs().getPercentileMillis(99));
         }
-        reportGroupChanges(before);
+        if (stageReporter != null) {
+            report.addSummary(
+                    "slowest%s",
+                    stageReporter.reportStages(
+                            new StageAttribution.Selection(startNanos, endNanos, placements, false), report));
+        }
+        reportFaults(episodes, window.getReadsAndWrites().getPercentileMillis(99), stageReporter);
+    }
+
+    private List<FaultSequence.Episode> runFaults(FaultOptions options) throws InterruptedException {
+        List<FaultSequence.Episode> episodes = new ArrayList<>();
+        for (Fault fault : options.listFaults()) {
+            episodes.add(new FaultSequence(run, Objects.requireNonNull(cluster), options).runFault(fault));
+        }
+        return episodes;
+    }
+
+    /** A repeated fault gets a number: "kill", "kill_2". */
+    private void reportFaults(
+            List<FaultSequence.Episode> episodes, double steadyP99Millis, @Nullable StageReporter stageReporter) {
+        Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
+        for (FaultSequence.Episode episode : episodes) {
+            int count = counts.merge(episode.fault(), 1, Integer::sum);
+            String name = episode.fault().name().toLowerCase(Locale.ROOT) + (count == 1 ? "" : "_" + count);
+            new FaultReport(run, episode, steadyP99Millis).addTo(report, name, stageReporter);
+        }
     }
 
     private void warmUpUntil(Instant startTime) throws InterruptedException {
@@ -116,48 +157,60 @@ final class Benchmark {
             report.addField("server_core_count", serverCoreCount)
                     .addField("saturated_ops_per_s_per_core", Math.round(saturatedRate / serverCoreCount));
         }
-        reportMeasurement(best == null ? failed.getLast() : best);
-        reportGroupChanges(before);
+        report.addSummary("capacity=%s saturated=%s", capacity, saturatedRate);
+        reportMeasurement(
+                best == null ? failed.getLast() : best, GroupChanges.countBetween(before, getGroupPositions()));
     }
 
     private Measurement measureAndStop() throws InterruptedException {
-        return measureAndStop(System.nanoTime(), List.of(1.0));
+        long startNanos = System.nanoTime();
+        CpuTimes.Usage cpuUsage = offerRates(startNanos, List.of(1.0));
+        run.stopLoad();
+        return new Measurement(run.measureWindow(startNanos, startNanos + getDurationNanos(), _ -> true), cpuUsage);
     }
 
     /** Divides the measured time into one step for each of {@code rateFactors}. The load already runs at factor 1. */
-    private Measurement measureAndStop(long startNanos, List<Double> rateFactors) throws InterruptedException {
-        Duration serverStart = getServerCpuTime();
-        Duration generatorStart = run.getGeneratorCpuTime();
-        long cpuStartNanos = System.nanoTime();
-        long durationNanos = toDuration(workload.durationSeconds()).toNanos();
+    private CpuTimes.Usage offerRates(long startNanos, List<Double> rateFactors) throws InterruptedException {
+        CpuTimes cpuStart = CpuTimes.read(cluster, run);
         double currentFactor = 1;
         for (int step = 0; step < rateFactors.size(); step++) {
             if (rateFactors.get(step) != currentFactor) {
                 currentFactor = rateFactors.get(step);
                 run.changeRate(currentFactor);
             }
-            Thread.sleep(
-                    Duration.ofNanos(startNanos + durationNanos * (step + 1) / rateFactors.size() - System.nanoTime()));
+            Thread.sleep(Duration.ofNanos(
+                    startNanos + getDurationNanos() * (step + 1) / rateFactors.size() - System.nanoTime()));
         }
-        long endNanos = startNanos + durationNanos;
-        double elapsedNanos = (double) (System.nanoTime() - cpuStartNanos);
-        double serverCores = getServerCpuTime().minus(serverStart).toNanos() / elapsedNanos;
-        double generatorCores = run.getGeneratorCpuTime().minus(generatorStart).toNanos() / elapsedNanos;
-        run.stopLoad();
-        return new Measurement(
-                run.measureWindow(startNanos, endNanos, _ -> true),
-                cluster == null ? Double.NaN : serverCores,
-                generatorCores);
+        return CpuTimes.read(cluster, run).getUsageSince(cpuStart);
     }
 
-    private Duration getServerCpuTime() {
-        return cluster == null ? Duration.ZERO : cluster.getCpuTime();
+    private long getDurationNanos() {
+        return toDuration(workload.durationSeconds()).toNanos();
     }
 
-    private void reportMeasurement(Measurement measurement) {
-        report.addWindow(measurement.window())
-                .addDecimal("server_cpu_cores", measurement.serverCores())
-                .addDecimal("generator_cpu_cores", measurement.generatorCores());
+    private void reportMeasurement(Measurement measurement, GroupChanges groupChanges) {
+        WindowStatistics window = measurement.window();
+        CpuTimes.Usage cpuUsage = measurement.cpuUsage();
+        double sendDelayMillis = window.getSendDelays().getPercentileMillis(99);
+        report.addWindow(window).addDecimal("send_delay_p99_ms", sendDelayMillis);
+        cpuUsage.addTo(report);
+        groupChanges.addTo(report);
+        report.addSummary(
+                        "steady ops=%s read=%s write=%s failed=%s views=%s",
+                        window.getAchievedOpsPerSecond(),
+                        formatPercentiles(window.getReads()),
+                        formatPercentiles(window.getWrites()),
+                        window.getFailedCount(),
+                        groupChanges.viewChangeCount())
+                .addSummary(
+                        "cores servers=%s generators=%s steal=%s send_delay=%s",
+                        cpuUsage.serverCores(), cpuUsage.generatorCores(), cpuUsage.stealCores(), sendDelayMillis);
+    }
+
+    private static String formatPercentiles(LatencyDistribution latencies) {
+        return Stream.of(50.0, 99.0, 99.9)
+                .map(percentile -> Report.formatShort(latencies.getPercentileMillis(percentile)))
+                .collect(Collectors.joining("/"));
     }
 
     /** Leaves out the namespaces of other runs on the same cluster, so that the counts of all parts add up. */
@@ -173,20 +226,6 @@ final class Benchmark {
         return positions;
     }
 
-    /** A view change may skip view numbers, so their increase is an upper bound that is exact at 0. */
-    private void reportGroupChanges(Map<String, GroupPosition> before) {
-        Map<String, GroupPosition> after = getGroupPositions();
-        long viewChangeCount = 0;
-        long reconfigurationCount = 0;
-        for (Map.Entry<String, GroupPosition> entry : after.entrySet()) {
-            GroupPosition end = entry.getValue();
-            GroupPosition start = Objects.requireNonNullElse(before.get(entry.getKey()), end);
-            reconfigurationCount += end.epoch() - start.epoch();
-            viewChangeCount += end.epoch() == start.epoch() ? end.view() - start.view() : end.view();
-        }
-        report.addField("view_change_count", viewChangeCount).addField("reconfiguration_count", reconfigurationCount);
-    }
-
     private static void logMeasurement(String label, Measurement measurement) {
         WindowStatistics window = measurement.window();
         LOG.info(
@@ -197,8 +236,8 @@ final class Benchmark {
                                 window.getFailedCount(),
                                 window.getReads().getPercentileMillis(99),
                                 window.getWrites().getPercentileMillis(99),
-                                measurement.serverCores(),
-                                measurement.generatorCores()));
+                                measurement.cpuUsage().serverCores(),
+                                measurement.cpuUsage().generatorCores()));
     }
 
     private static Duration toDuration(double seconds) {

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCores) {
     private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
 
-    /** Gives the servers {@code serverCoreCount} cores, or at most half of {@code cores} on a smaller machine. */
+    /** Gives the servers {@code serverCoreCount} cores, or half of {@code cores} if that would exceed two thirds. */
     public static CoreAssignment assignCores(List<Integer> cores, int nodeCount, int serverCoreCount) {
-        int coresPerNode = Math.min(serverCoreCount, cores.size() / 2) / nodeCount;
+        int coresPerNode = (serverCoreCount <= cores.size() * 2 / 3 ? serverCoreCount : cores.size() / 2) / nodeCount;
         if (coresPerNode == 0) {
             return new CoreAssignment(List.of(), List.of());
         }

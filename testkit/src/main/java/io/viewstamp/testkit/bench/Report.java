@@ -5,10 +5,15 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.load.LatencyDistribution;
+import io.viewstamp.testkit.load.LatencyTimeline;
 import io.viewstamp.testkit.load.WindowStatistics;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** The named figures of a run, printed as one JSON object or as a table. */
 public final class Report {
@@ -17,6 +22,7 @@ public final class Report {
     private static final BigDecimal INFINITY = new BigDecimal("1e999");
 
     private final ObjectNode fields = MAPPER.createObjectNode();
+    private final List<String> summaryParts = new ArrayList<>();
 
     public Report addField(String name, Object value) {
         fields.set(name, MAPPER.valueToTree(value));
@@ -64,7 +70,37 @@ public final class Report {
                 .addDecimal(prefix + "_max_ms", latencies.getPercentileMillis(100));
     }
 
+    /** Adds the p99 of each step, in one string. */
+    Report addTimeline(String name, LatencyTimeline timeline) {
+        return addField(
+                name,
+                timeline.steps().stream()
+                        .map(step -> formatShort(step.getPercentileMillis(99)))
+                        .collect(Collectors.joining(" ")));
+    }
+
+    /** Adds to the last field, "summary". Each {@code %s} is a value, of which a Double gets at most one decimal. */
+    Report addSummary(String template, Object... values) {
+        summaryParts.add(template.formatted(Arrays.stream(values)
+                .map(value -> value instanceof Double number ? formatShort(number) : value)
+                .toArray()));
+        return this;
+    }
+
+    static String formatShort(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.isNaN(value) ? "-" : "inf";
+        }
+        return BigDecimal.valueOf(value)
+                .setScale(value < 100 ? 1 : 0, RoundingMode.HALF_UP)
+                .stripTrailingZeros()
+                .toPlainString();
+    }
+
     public void print(PrintWriter output, boolean json) {
+        if (!summaryParts.isEmpty()) {
+            fields.put("summary", String.join(" | ", summaryParts));
+        }
         if (json) {
             output.println(fields);
         } else {

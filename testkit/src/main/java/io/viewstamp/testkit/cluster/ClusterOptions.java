@@ -11,7 +11,7 @@ public final class ClusterOptions {
     final int nodeCount;
 
     int eventLoopCount = 1;
-    int heapMegabytes = 512;
+    String memoryOption = "-Xmx512m";
     final List<String> jvmOptions = new ArrayList<>();
     final List<String> serverArguments = new ArrayList<>();
 
@@ -19,6 +19,7 @@ public final class ClusterOptions {
 
     boolean warmedUp;
     boolean proxied;
+    boolean isolatable;
     boolean etcdApi;
     boolean httpListener;
     boolean diskFaults;
@@ -44,7 +45,19 @@ public final class ClusterOptions {
 
     /** The maximum per node. The default is 512. */
     public ClusterOptions setHeapMegabytes(int megabytes) {
-        heapMegabytes = checkPositive("heapMegabytes", megabytes);
+        memoryOption = "-Xmx" + checkPositive("heapMegabytes", megabytes) + "m";
+        return this;
+    }
+
+    /** Replaces the maximum heap size: the launcher's options size the heap as on a machine with this much memory. */
+    public ClusterOptions setMachineMegabytes(int megabytes) {
+        memoryOption = "-XX:MaxRAM=" + checkPositive("machineMegabytes", megabytes) + "m";
+        return this;
+    }
+
+    /** Starts the nodes so that a {@link PacketFilter} can isolate them. */
+    public ClusterOptions setIsolatable(boolean enabled) {
+        isolatable = enabled;
         return this;
     }
 

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}. It keeps its name, addresses and directories across restarts. */
-public final class LocalNode {
+public final class LocalNode implements ServerProcess {
     private static final int LOG_TAIL_LINE_COUNT = 30;
 
     record Settings(
@@ -55,6 +55,7 @@ public final class LocalNode {
         this.disk = new NodeDisk(this, settings.dataDirectory());
     }
 
+    @Override
     public String getName() {
         return settings.name();
     }
@@ -69,6 +70,7 @@ public final class LocalNode {
     }
 
     /** Returns the HOST:PORT on which the node listens. */
+    @Override
     public String getDirectAddress() {
         return directAddress;
     }
@@ -108,6 +110,7 @@ public final class LocalNode {
         return settings.logFile();
     }
 
+    @Override
     public synchronized long getPid() {
         return getRunningProcess().pid();
     }
@@ -140,7 +143,7 @@ public final class LocalNode {
         waitUntilListening();
     }
 
-    /** Starts the process and returns at once. */
+    @Override
     public synchronized void launch() {
         checkStopped();
         forgetProcess();
@@ -163,17 +166,18 @@ public final class LocalNode {
         });
     }
 
-    /** Sends SIGKILL and waits for the exit. Does nothing to a stopped node. */
+    @Override
     public void kill() {
         stop(Signal.KILL);
     }
 
-    /** Sends SIGTERM and waits for the exit. Does nothing to a stopped node. */
+    @Override
     public void terminate() {
         stop(Signal.TERM);
     }
 
     /** Sends SIGSTOP and waits until the process has stopped. */
+    @Override
     public synchronized void pause() {
         long pid = getPid();
         Signal.STOP.sendToProcess(pid);
@@ -186,6 +190,7 @@ public final class LocalNode {
                         .orElse(true));
     }
 
+    @Override
     public synchronized void resume() {
         Signal.CONT.sendToProcess(getPid());
         paused = false;
@@ -204,6 +209,7 @@ public final class LocalNode {
         start();
     }
 
+    @Override
     public void deleteRuntimeDirectory() {
         checkStopped();
         FileTrees.deleteTree(settings.runtimeDirectory());
@@ -277,7 +283,10 @@ public final class LocalNode {
 
     private List<String> buildCommand() {
         List<String> command = new ArrayList<>();
-        List<String> jvmOptions = new ArrayList<>(List.of("-Xmx" + options.heapMegabytes + "m"));
+        List<String> jvmOptions = new ArrayList<>(List.of(options.memoryOption));
+        if (options.isolatable) {
+            command.addAll(PacketFilter.buildOwnerPrefix(settings.index()));
+        }
         if (!options.coresByNode.isEmpty()) {
             command.addAll(ChildProcesses.buildPinningPrefix(options.coresByNode.get(settings.index())));
         } else {

@@ -1,18 +1,24 @@
 package io.viewstamp.testkit.driver;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.security.ClientTls;
 import io.viewstamp.server.ServerOptions;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.Groups;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.ServerProcess;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +27,8 @@ public final class ViewstampDriver implements Driver {
     public static final String NAME = "viewstamp";
 
     private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
-    private static final int HEAP_MEGABYTES_PER_CORE = 1024;
+    private static final int UNPINNED_HEAP_MEGABYTES = 1024;
+    private static final int MAX_MEGABYTES_PER_CORE = 4096;
 
     private @Nullable ClusterCredentials credentials;
     private @Nullable ClientTls tls;
@@ -48,13 +55,32 @@ public final class ViewstampDriver implements Driver {
     public static ClusterOptions createOptions(Layout layout) {
         List<List<Integer>> cores = layout.coresByNode();
         int coreCount = cores.isEmpty() ? 1 : cores.getFirst().size();
-        return new ClusterOptions(layout.nodeCount())
+        ClusterOptions options = new ClusterOptions(layout.nodeCount())
                 .setCoresByNode(cores)
                 .setWarmedUp(true)
                 .setEventLoopCount(ServerOptions.getDefaultEventLoopCount(coreCount))
-                .setHeapMegabytes(HEAP_MEGABYTES_PER_CORE * coreCount)
+                .setIsolatable(layout.isolatable())
                 .setLogDirectory(layout.logDirectory())
                 .addJvmOptions(layout.jvmOptions().toArray(String[]::new));
+        return cores.isEmpty()
+                ? options.setHeapMegabytes(UNPINNED_HEAP_MEGABYTES)
+                : options.setMachineMegabytes(coreCount * getMegabytesPerCore());
+    }
+
+    private static int getMegabytesPerCore() {
+        OperatingSystemMXBean machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return (int) Math.min(
+                MAX_MEGABYTES_PER_CORE, (machine.getTotalMemorySize() >> 20) / machine.getAvailableProcessors());
+    }
+
+    @Override
+    public boolean hasShardSets() {
+        return true;
+    }
+
+    @Override
+    public Duration getAttemptTimeout(boolean shortTimeouts) {
+        return Duration.ZERO;
     }
 
     @Override
@@ -81,6 +107,26 @@ public final class ViewstampDriver implements Driver {
         @Override
         public List<String> getEndpoints() {
             return endpoints;
+        }
+
+        @Override
+        public List<ServerProcess> getServers() {
+            return List.copyOf(cluster.getNodes());
+        }
+
+        @Override
+        public Function<String, Driver.Placement> waitUntilHealthy() {
+            cluster.getNodes().forEach(LocalNode::waitUntilListening);
+            ClusterStatus status = cluster.waitUntilHealthy();
+            return namespace -> {
+                NamespaceStatus group = Groups.getGroup(status, namespace);
+                return new Driver.Placement(
+                        group.getGroupId(),
+                        cluster.getNode(group.getPrimary()),
+                        Groups.listBackups(group).stream()
+                                .<ServerProcess>map(cluster::getNode)
+                                .toList());
+            };
         }
 
         @Override

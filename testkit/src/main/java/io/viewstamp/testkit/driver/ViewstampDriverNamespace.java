@@ -5,10 +5,13 @@ import io.viewstamp.client.Entry;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.WatchEvent;
@@ -21,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs the load generator's operations through the public Java client. */
@@ -153,8 +158,33 @@ final class ViewstampDriverNamespace implements DriverNamespace {
         }
 
         @Override
+        public CompletableFuture<?> joinShardSet(
+                String shardSet, int shardCount, String instanceId, BiConsumer<String, Grant> onAcquired) {
+            CompletableFuture<ShardMembership> joined = new CompletableFuture<>();
+            return session.joinShardSetAsync(shardSet, shardCount, instanceId, new ShardAdapter(joined, onAcquired))
+                    .thenAccept(joined::complete);
+        }
+
+        @Override
         public CompletableFuture<Void> whenEnded() {
             return session.whenEnded();
+        }
+    }
+
+    private record ShardAdapter(
+            CompletableFuture<ShardMembership> joined, BiConsumer<String, DriverSession.Grant> receiver)
+            implements ShardListener {
+        @Override
+        public void onAcquired(int shard, long token) {
+            var _ = joined.thenAccept(membership -> membership
+                    .getOwnership(shard)
+                    .filter(grant -> grant.getToken() == token)
+                    .ifPresent(grant -> receiver.accept(grant.getFencingToken().election(), new GrantAdapter(grant))));
+        }
+
+        @Override
+        public void onReleased(int shard) {
+            // The grant reports its own end.
         }
     }
 
@@ -170,8 +200,9 @@ final class ViewstampDriverNamespace implements DriverNamespace {
         }
 
         @Override
-        public void onLost(Runnable callback) {
-            leadership.onLost(_ -> callback.run());
+        public void onLost(Consumer<Boolean> callback) {
+            leadership.onLost(reason ->
+                    callback.accept(reason != LossReason.DEADLINE_PASSED && reason != LossReason.SESSION_ENDED));
         }
 
         @Override

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A lease that is kept alive, and its grants from etcd's Election service. */
 final class EtcdDriverSession implements DriverSession {
@@ -132,8 +133,8 @@ final class EtcdDriverSession implements DriverSession {
 
         @Override
         @SuppressWarnings("FutureReturnValueIgnored") // The future never fails.
-        public void onLost(Runnable callback) {
-            endNanos.thenRun(callback);
+        public void onLost(Consumer<Boolean> callback) {
+            endNanos.thenAccept(end -> callback.accept(end < deadlineNanos));
         }
 
         @Override

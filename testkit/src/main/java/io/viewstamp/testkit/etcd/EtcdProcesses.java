@@ -26,11 +26,10 @@ final class EtcdProcesses {
 
     /** Returns once every member serves linearizable reads. */
     static PeerCluster start(Driver.Layout layout, int clusterCount) {
-        return PeerCluster.start(layout, processes -> {
+        return PeerCluster.start(layout, EtcdProcesses::readRole, processes -> {
             for (int index = 0; index < clusterCount; index++) {
                 launchCluster(processes, layout.nodeCount(), index);
             }
-            waitUntilServing(processes);
         });
     }
 
@@ -70,22 +69,23 @@ final class EtcdProcesses {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the loop's end.
-    private static void waitUntilServing(PeerCluster processes) {
+    private static PeerCluster.Role readRole(String address) {
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         Etcd.RangeRequest read = Etcd.RangeRequest.newBuilder()
                 .setKey(ByteString.copyFromUtf8("health"))
                 .build();
-        try {
-            for (String endpoint : processes.getEndpoints()) {
-                try (EtcdConnection connection = new EtcdConnection(getAddress(endpoint), loops.next())) {
-                    processes.waitUntilServing(
-                            endpoint,
-                            () -> connection
-                                    .sendRequest(EtcdMethods.RANGE, new Metadata(), read, Duration.ofSeconds(2))
-                                    .handle((_, error) -> error == null)
-                                    .join());
-                }
-            }
+        Duration timeout = Duration.ofSeconds(2);
+        try (EtcdConnection connection = new EtcdConnection(address, loops.next())) {
+            return connection
+                    .sendRequest(EtcdMethods.RANGE, new Metadata(), read, timeout)
+                    .thenCompose(_ -> connection.sendRequest(
+                            EtcdMethods.STATUS, new Metadata(), Etcd.NoFields.getDefaultInstance(), timeout))
+                    .thenApply(
+                            status -> status.getLeader() == status.getHeader().getMemberId()
+                                    ? PeerCluster.Role.LEADER
+                                    : PeerCluster.Role.FOLLOWER)
+                    .exceptionally(_ -> PeerCluster.Role.NOT_SERVING)
+                    .join();
         } finally {
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }

@@ -35,6 +35,10 @@ public record Operation(
                 client, namespace, sequence, call, scheduledNanos, invokeNanos, nowNanos, finalOutcome, finalResult);
     }
 
+    public Operation withScheduledNanos(long nanos) {
+        return new Operation(client, namespace, sequence, call, nanos, invokeNanos, completeNanos, outcome, result);
+    }
+
     public OperationKind kind() {
         return call.kind();
     }

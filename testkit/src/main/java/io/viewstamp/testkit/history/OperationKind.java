@@ -14,6 +14,10 @@ public enum OperationKind {
     WATCH_PROGRESS,
     RECREATE_NAMESPACE;
 
+    public boolean isKeyAccess() {
+        return this == GET || isWrite();
+    }
+
     public boolean isWrite() {
         return this == PUT || this == CAS || this == DELETE;
     }

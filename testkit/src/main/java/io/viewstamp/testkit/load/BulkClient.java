@@ -34,7 +34,7 @@ final class BulkClient {
 
     BulkClient(LoopContext context) {
         this.context = context;
-        client = context.openClient();
+        client = context.openClient(context.workload.timeoutMillis());
         clientName = "bulk" + context.loopIndex;
     }
 

@@ -41,7 +41,8 @@ final class GeneratorLoop {
             AliasTable keySampler = Objects.requireNonNull(keySamplers.get(namespace.name()));
             for (NamespacePlan.User user : localUsers) {
                 int clientIndex = context.workload.sharedClients() ? 0 : user.worker();
-                DriverClient client = clientsByIndex.computeIfAbsent(clientIndex, _ -> context.openClient());
+                DriverClient client = clientsByIndex.computeIfAbsent(
+                        clientIndex, _ -> context.openClient(settings.getCallTimeoutMillis()));
                 handles.add(new WorkerHandle(context, namespace, user, client, keySampler));
                 rates.add(namespace.opsPerSecond() / loopCount / localUsers.size());
             }
@@ -79,6 +80,7 @@ final class GeneratorLoop {
             case START_OPEN_LOOP -> runNow(() -> scheduler.startOpenLoop(command.rateFactor()));
             case CHANGE_RATE -> runNow(() -> scheduler.setRateFactor(command.namespace(), command.rateFactor()));
             case START_CLOSED_LOOP -> runNow(scheduler::startClosedLoop);
+            case REPORT_COUNTS -> runNow(() -> {});
             case STOP -> scheduler.stop();
             case FINISH_WATCHES ->
                 Futures.forEachInWindow(
@@ -100,7 +102,7 @@ final class GeneratorLoop {
     }
 
     private void updateIntervals() {
-        context.leaders.forEach(Candidate::updateInterval);
+        context.leaders.forEach(Ownership::updateInterval);
         context.schedule(this::updateIntervals, INTERVAL_UPDATE_NANOS);
     }
 }

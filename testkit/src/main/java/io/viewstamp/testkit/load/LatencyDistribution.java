@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.load;
 
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
 
 /** Latencies, of which those of failed operations are infinite. Not thread-safe. */
 public final class LatencyDistribution {
@@ -18,6 +19,17 @@ public final class LatencyDistribution {
     void addAll(LatencyDistribution other) {
         micros.add(other.micros);
         failedCount += other.failedCount;
+    }
+
+    /** Adds a histogram of a {@link LatencyLog}. */
+    void addLogged(Histogram logged) {
+        for (HistogramIterationValue bucket : logged.recordedValues()) {
+            if (bucket.getValueIteratedTo() >= LatencyLog.FAILURE_MICROS) {
+                failedCount += bucket.getCountAtValueIteratedTo();
+            } else {
+                micros.recordValueWithCount(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo());
+            }
+        }
     }
 
     public long getCount() {

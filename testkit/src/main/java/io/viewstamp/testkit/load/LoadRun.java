@@ -5,6 +5,7 @@ import io.viewstamp.testkit.checker.HistoryChecker;
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
 import io.viewstamp.testkit.driver.DriverAdmin;
 import io.viewstamp.testkit.history.CompactHistory;
+import io.viewstamp.testkit.history.Operation;
 import io.viewstamp.testkit.load.GeneratorCommand.Step;
 import io.viewstamp.testkit.workload.NamespacePlan;
 import java.io.IOException;
@@ -12,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -163,11 +163,6 @@ public final class LoadRun implements AutoCloseable {
         return WindowStatistics.measure(openHistory(), startNanos, endNanos, namespaceFilter);
     }
 
-    /** Writes a {@link LatencyLog} of a window, which began at {@code startTime} on the wall clock. */
-    public void writeLatencyLog(Path file, long startNanos, long endNanos, Instant startTime) throws IOException {
-        LatencyLog.writeFile(file, openHistory(), startNanos, endNanos, startTime);
-    }
-
     public CompactHistory openHistory() {
         try {
             return CompactHistory.openDirectory(historyDirectory.getPath());
@@ -184,6 +179,21 @@ public final class LoadRun implements AutoCloseable {
                 Files.copy(file, directory.resolve(file.getFileName()));
             }
         }
+    }
+
+    /** Brings the counts of expired sessions and failed watches up to date. */
+    public void refreshCounts() throws InterruptedException {
+        runStep(Step.REPORT_COUNTS, 0);
+    }
+
+    /** Returns the index of the generator process that sent a scheduled operation. */
+    public int getProcessIndex(Operation operation) {
+        return getLoopIndex(operation) % settings.processCount();
+    }
+
+    /** Returns the index, among the event loops of all generators, of the one that sent a scheduled operation. */
+    public int getLoopIndex(Operation operation) {
+        return settings.getLoopOfWorker(WorkerHandle.parseWorker(operation.client()));
     }
 
     /** Returns the count as of the last step, set-up and warm-up included. */

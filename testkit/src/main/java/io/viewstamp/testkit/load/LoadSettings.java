@@ -5,6 +5,7 @@ import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.workload.LoadPlan;
 import io.viewstamp.testkit.workload.Workload;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,6 +16,8 @@ import java.util.function.Consumer;
  * @param jvmOptions extra options of the generator processes, in which {@code {generator}} is replaced by a name
  * @param addressTranslations the address that clients dial instead of an advertised one, to bypass a proxy
  * @param credentialDirectory see {@link ClusterCredentials}; empty for a cluster without TLS
+ * @param attemptTimeoutMillis for a client that does not retry: the timeout of one attempt, after which, as after a
+ *     failure, the worker tries again; 0 for one attempt
  * @param cores the cores to which the generator processes are pinned; empty for no pinning
  */
 public record LoadSettings(
@@ -28,7 +31,8 @@ public record LoadSettings(
         List<Integer> cores,
         List<String> jvmOptions,
         Map<String, String> addressTranslations,
-        String credentialDirectory) {
+        String credentialDirectory,
+        int attemptTimeoutMillis) {
 
     /** Leaves a margin below a limit of 20,000 file descriptors per process. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 19_000;
@@ -38,7 +42,7 @@ public record LoadSettings(
         int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), (int)
                 Math.ceil(workload.opsPerSecond() / 7500));
         return new LoadSettings(
-                        workload, "viewstamp", endpoints, seed, "bench-", 1, 1, List.of(), List.of(), Map.of(), "")
+                        workload, "viewstamp", endpoints, seed, "bench-", 1, 1, List.of(), List.of(), Map.of(), "", 0)
                 .withCores(List.of(), loopCount);
     }
 
@@ -80,6 +84,10 @@ public record LoadSettings(
                 copy -> copy.credentialDirectory = credentials.directory().toString());
     }
 
+    public LoadSettings withAttemptTimeout(Duration timeout) {
+        return copyWith(copy -> copy.attemptTimeoutMillis = Math.toIntExact(timeout.toMillis()));
+    }
+
     private LoadSettings copyWith(Consumer<MutableCopy> change) {
         MutableCopy copy = new MutableCopy();
         change.accept(copy);
@@ -94,7 +102,8 @@ public record LoadSettings(
                 copy.cores,
                 copy.jvmOptions,
                 copy.addressTranslations,
-                copy.credentialDirectory);
+                copy.credentialDirectory,
+                copy.attemptTimeoutMillis);
     }
 
     Driver createDriver() {
@@ -106,6 +115,10 @@ public record LoadSettings(
 
     public LoadPlan createPlan() {
         return new LoadPlan(workload, seed, namespacePrefix);
+    }
+
+    int getCallTimeoutMillis() {
+        return attemptTimeoutMillis > 0 ? attemptTimeoutMillis : workload.timeoutMillis();
     }
 
     int getLoopOfWorker(int worker) {
@@ -126,5 +139,6 @@ public record LoadSettings(
         List<String> jvmOptions = jvmOptions();
         Map<String, String> addressTranslations = addressTranslations();
         String credentialDirectory = credentialDirectory();
+        int attemptTimeoutMillis = attemptTimeoutMillis();
     }
 }

@@ -32,8 +32,8 @@ final class LoopContext {
     final EventLoop loop;
     final CompactHistoryWriter history;
     final SplittableRandom random;
-    /** The candidates that lead now. */
-    final List<Candidate> leaders = new ArrayList<>();
+    /** The current grants. */
+    final List<Ownership> leaders = new ArrayList<>();
 
     boolean loadRunning;
     boolean closing;
@@ -61,12 +61,9 @@ final class LoopContext {
         random = new SplittableRandom(settings.seed() * 1_000_003 + loopIndex);
     }
 
-    DriverClient openClient() {
+    DriverClient openClient(int timeoutMillis) {
         return driver.openClient(
-                settings.endpoints(),
-                settings.addressTranslations(),
-                loop,
-                Duration.ofMillis(workload.timeoutMillis()));
+                settings.endpoints(), settings.addressTranslations(), loop, Duration.ofMillis(timeoutMillis));
     }
 
     /** Returns an id that no other write of the run has. */

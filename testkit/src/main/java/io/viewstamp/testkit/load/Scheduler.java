@@ -152,7 +152,7 @@ final class Scheduler {
             handle.sendCompareAndSet(scheduledNanos, onOperationDone);
             return;
         }
-        Candidate leader = 1 - choice <= context.workload.fencedFraction() ? chooseLeader(handle.namespace) : null;
+        Ownership leader = 1 - choice <= context.workload.fencedFraction() ? chooseLeader(handle.namespace) : null;
         if (leader != null) {
             leader.sendFencedPut(scheduledNanos, onOperationDone);
         } else {
@@ -164,9 +164,9 @@ final class Scheduler {
      * Shards are distributed over namespaces like operations, so any leader keeps that distribution. No write may
      * move into or out of a rescaled namespace.
      */
-    private @Nullable Candidate chooseLeader(NamespacePlan namespace) {
+    private @Nullable Ownership chooseLeader(NamespacePlan namespace) {
         boolean rescaled = namespace.name().equals(rescaledNamespace);
-        List<Candidate> leaders = rescaledNamespace.isEmpty()
+        List<Ownership> leaders = rescaledNamespace.isEmpty()
                 ? context.leaders
                 : context.leaders.stream()
                         .filter(leader -> leader.getNamespace().equals(rescaledNamespace) == rescaled)

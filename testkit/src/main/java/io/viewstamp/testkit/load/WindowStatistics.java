@@ -18,6 +18,7 @@ public final class WindowStatistics {
     private final LatencyDistribution reads = new LatencyDistribution();
     private final LatencyDistribution writes = new LatencyDistribution();
     private final LatencyDistribution handoffs = new LatencyDistribution();
+    private final LatencyDistribution sendDelays = new LatencyDistribution();
     private final Map<String, Long> errorCounts = new TreeMap<>();
     private long lostGrantCount;
 
@@ -63,9 +64,10 @@ public final class WindowStatistics {
     }
 
     private void addOperation(Operation operation) {
-        if (operation.kind() != OperationKind.GET && !operation.kind().isWrite()) {
+        if (!operation.kind().isKeyAccess()) {
             return;
         }
+        sendDelays.recordLatency(operation.invokeNanos() - operation.scheduledNanos());
         LatencyDistribution distribution = operation.kind().isWrite() ? writes : reads;
         if (operation.isOk()) {
             distribution.recordLatency(operation.completeNanos() - operation.scheduledNanos());
@@ -80,9 +82,9 @@ public final class WindowStatistics {
         intervalsByToken.forEach((token, interval) -> {
             String reason =
                     interval.completeNanos() < endNanos ? interval.result().error() : "";
-            if (reason.equals(Candidate.LOST)) {
+            if (reason.equals(Ownership.LOST)) {
                 lostGrantCount++;
-            } else if (reason.equals(Candidate.RESIGNED)) {
+            } else if (reason.equals(Ownership.RESIGNED)) {
                 Map.Entry<Long, Operation> successor = intervalsByToken.higherEntry(token);
                 if (successor == null) {
                     handoffs.recordFailure();
@@ -96,6 +98,7 @@ public final class WindowStatistics {
     private synchronized void addAll(WindowStatistics part) {
         reads.addAll(part.reads);
         writes.addAll(part.writes);
+        sendDelays.addAll(part.sendDelays);
         handoffs.addAll(part.handoffs);
         part.errorCounts.forEach((error, count) -> errorCounts.merge(error, count, Long::sum));
         lostGrantCount += part.lostGrantCount;
@@ -114,6 +117,11 @@ public final class WindowStatistics {
         all.addAll(reads);
         all.addAll(writes);
         return all;
+    }
+
+    /** Returns how long after their scheduled times the generators passed the operations to a client. */
+    public LatencyDistribution getSendDelays() {
+        return sendDelays;
     }
 
     /** Returns the times from a resignation until the next owner knew of its grant. */

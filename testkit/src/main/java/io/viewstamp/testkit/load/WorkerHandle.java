@@ -7,6 +7,7 @@ import io.viewstamp.testkit.driver.DriverNamespace.Answer;
 import io.viewstamp.testkit.driver.DriverSession;
 import io.viewstamp.testkit.history.Call;
 import io.viewstamp.testkit.history.Operation;
+import io.viewstamp.testkit.history.OperationKind;
 import io.viewstamp.testkit.history.Outcome;
 import io.viewstamp.testkit.history.Result;
 import io.viewstamp.testkit.workload.AliasTable;
@@ -16,12 +17,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One worker's handle on one namespace: it sends and records operations, and keeps the worker's session there. */
 final class WorkerHandle {
     private static final long NOT_RECORDED = -1;
+    private static final String SHARD_SET = "shards";
+    private static final long ATTEMPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     final String clientName;
     final NamespacePlan namespace;
@@ -64,6 +68,10 @@ final class WorkerHandle {
                         NamespacePlan.formatGroupPrefix(user.watchedGroup()));
     }
 
+    static int parseWorker(String clientName) {
+        return Integer.parseInt(clientName, 1, clientName.length(), 10);
+    }
+
     /** Opens the connection, the watch and the session, and wins the elections that this worker leads first. */
     CompletableFuture<?> connect() {
         CompletableFuture<?> connected =
@@ -71,7 +79,10 @@ final class WorkerHandle {
         if (!user.hasSession()) {
             return connected;
         }
-        return connected.thenCompose(_ -> context.retry(this::openSession)).thenCompose(_ -> startCampaigns(true));
+        return connected
+                .thenCompose(_ -> context.retry(this::openSession))
+                .thenCompose(_ -> joinShardSet())
+                .thenCompose(_ -> startCampaigns(true));
     }
 
     /** Starts the candidacies that are, or are not, marked as initial leader; completes when all of them lead. */
@@ -88,6 +99,18 @@ final class WorkerHandle {
     @SuppressWarnings("FutureReturnValueIgnored") // A candidate may wait for its grant until the run ends.
     void joinElections() {
         startCampaigns(false);
+    }
+
+    private CompletableFuture<?> joinShardSet() {
+        DriverSession member = session;
+        if (member == null || namespace.shardSetSize() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return context.retry(() -> member.joinShardSet(
+                SHARD_SET,
+                namespace.shardSetSize(),
+                clientName,
+                (election, grant) -> Ownership.startRecording(context, this, election, grant)));
     }
 
     CompletableFuture<Void> finishWatch() {
@@ -113,6 +136,7 @@ final class WorkerHandle {
         context.expiredSessionCount++;
         session = null;
         context.retryInBackground(() -> openSession().thenRun(() -> {
+            joinShardSet();
             startCampaigns(true);
             startCampaigns(false);
         }));
@@ -172,15 +196,43 @@ final class WorkerHandle {
             CompletableFuture<Answer> future, Operation invocation, long recordOffset, Runnable onDone) {
         future.handle((answer, error) -> {
                     Operation completed = complete(invocation, answer, error);
+                    boolean retrying = shouldRetry(completed);
+                    Operation recorded = retrying ? completed.withScheduledNanos(LoopContext.UNSCHEDULED) : completed;
                     if (recordOffset == NOT_RECORDED) {
-                        context.history.append(completed);
+                        context.history.append(recorded);
                     } else {
-                        context.history.replace(recordOffset, completed);
+                        context.history.replace(recordOffset, recorded);
                     }
-                    onDone.run();
+                    if (retrying) {
+                        context.schedule(() -> sendAgain(invocation, onDone), ATTEMPT_DELAY_NANOS);
+                    } else {
+                        onDone.run();
+                    }
                     return (Void) null;
                 })
                 .exceptionally(LoopContext::exitOnFailure);
+    }
+
+    private boolean shouldRetry(Operation attempt) {
+        return !attempt.isOk()
+                && context.settings.attemptTimeoutMillis() > 0
+                && !attempt.result().error().equals(Result.FENCED)
+                && attempt.completeNanos() - attempt.scheduledNanos()
+                        < TimeUnit.MILLISECONDS.toNanos(context.workload.timeoutMillis());
+    }
+
+    /** Each attempt of a write has its own value, because an earlier attempt may have been applied. */
+    private void sendAgain(Operation attempt, Runnable onDone) {
+        Call call = attempt.call();
+        if (call.isFencedWrite()) {
+            sendFencedPut(call.election(), call.token(), attempt.scheduledNanos(), onDone);
+        } else if (call.kind() == OperationKind.CAS) {
+            sendCompareAndSet(attempt.scheduledNanos(), onDone);
+        } else if (call.kind() == OperationKind.PUT) {
+            sendPut(attempt.scheduledNanos(), onDone);
+        } else {
+            sendGet(attempt.scheduledNanos(), onDone);
+        }
     }
 
     private Operation complete(Operation invocation, Answer answer, @Nullable Throwable error) {

@@ -85,8 +85,11 @@ final class ScenarioRunner {
     }
 
     private LoadSettings createLoadSettings(Workload workload, LocalCluster cluster, CoreAssignment cores) {
+        // The scenarios also run through the etcd API, which has elections only.
         LoadSettings settings = LoadSettings.create(
-                        workload, etcdApi ? ViewstampEtcdDriver.listEndpoints(cluster) : cluster.getEndpoints(), seed)
+                        workload.withField("shard_set_fraction", 0),
+                        etcdApi ? ViewstampEtcdDriver.listEndpoints(cluster) : cluster.getEndpoints(),
+                        seed)
                 .withJvmOptions(size.choose(List.of(), SMALL_JVM_OPTIONS));
         if (cores.isPinned()) {
             settings = cores.pinGenerators(settings);

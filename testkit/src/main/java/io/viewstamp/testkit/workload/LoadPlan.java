@@ -21,6 +21,7 @@ public final class LoadPlan {
     private final Workload workload;
     private final ValueCodec values;
     private final List<NamespacePlan> namespaces = new ArrayList<>();
+    private int electionCount;
 
     public LoadPlan(Workload workload, long seed, String namespacePrefix) {
         this.workload = workload;
@@ -32,6 +33,11 @@ public final class LoadPlan {
 
     public ValueCodec getValues() {
         return values;
+    }
+
+    /** Returns the number of shards outside shard sets, in all parts. */
+    public int getElectionCount() {
+        return electionCount;
     }
 
     /** Returns this part's namespaces from the busiest down, followed by the extra ones. */
@@ -86,7 +92,9 @@ public final class LoadPlan {
         for (int i = 0; i < count; i++) {
             List<User> users = new ArrayList<>();
             int watchCount = 0;
-            for (List<Candidacy> candidacies : assignCandidacies(shardCounts[i], userCounts[i])) {
+            int shardSetSize = (int) Math.rint(shardCounts[i] * workload.shardSetFraction());
+            electionCount += shardCounts[i] - shardSetSize;
+            for (List<Candidacy> candidacies : assignCandidacies(shardCounts[i] - shardSetSize, userCounts[i])) {
                 int group = watching[userIndex] ? watchCount++ : -1;
                 users.add(new User(userIndex++ % workerCount, workload.sessionCount() > 0, group, candidacies));
             }
@@ -102,6 +110,7 @@ public final class LoadPlan {
                     workload.opsPerSecond() * weights[i] / totalWeight,
                     workload.writeFraction(),
                     shardCounts[i],
+                    shardSetSize,
                     List.copyOf(users)));
         }
     }
@@ -145,6 +154,7 @@ public final class LoadPlan {
                 0,
                 opsPerSecond,
                 opsPerSecond == 0 ? 0 : extra.writesPerSecond() / opsPerSecond,
+                0,
                 0,
                 List.copyOf(users)));
     }

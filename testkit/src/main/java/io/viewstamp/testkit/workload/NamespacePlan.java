@@ -7,6 +7,7 @@ import java.util.List;
  * write produces one event.
  *
  * @param rankStride key i has the Zipf rank {@code i * rankStride + rankOffset + 1}
+ * @param shardSetSize how many of the {@code shardCount} shards form a shard set
  */
 public record NamespacePlan(
         String name,
@@ -18,6 +19,7 @@ public record NamespacePlan(
         double opsPerSecond,
         double writeFraction,
         int shardCount,
+        int shardSetSize,
         List<User> users) {
 
     /**

@@ -9,6 +9,8 @@ import java.util.List;
  * @param keyCount keys in all namespaces; 0 to derive the count from {@code dataBytes}
  * @param valueBytes the size of every value; 0 for mostly 64 B to 1 KiB with a tail to 64 KiB
  * @param sessionCount a worker uses the namespaces in which it has a session; with 0, it uses all
+ * @param shardSetFraction the fraction of each namespace's shards that form one shard set, which all its sessions
+ *     join; the others are elections, which have all of {@code leadershipChangesPerMinute}
  * @param casFraction the fraction of writes that are compare-and-set; {@code fencedFraction} likewise
  * @param globalKeyRanking ranks all keys in one Zipf distribution and assigns them to namespaces round-robin, which
  *     replaces {@code namespaceZipfExponent}
@@ -20,6 +22,7 @@ public record Workload(
         String name,
         int nodeCount,
         int serverCoreCount,
+        boolean tls,
         int namespaceCount,
         int fiveMemberNamespaceCount,
         int keyCount,
@@ -31,6 +34,7 @@ public record Workload(
         int sessionCount,
         int sessionTtlMillis,
         int shardCount,
+        double shardSetFraction,
         double leadershipChangesPerMinute,
         boolean watches,
         double opsPerSecond,
@@ -81,6 +85,7 @@ public record Workload(
         }
         checkRange("session_ttl_millis", sessionTtlMillis, 500, 60_000);
         checkRange("shard_count", shardCount, 0, sessionCount);
+        checkRange("shard_set_fraction", shardSetFraction, 0, 1);
         checkRange("leadership_changes_per_minute", leadershipChangesPerMinute, 0, 1e7);
         checkRange("ops_per_second", opsPerSecond, 1, 1e8);
         checkRange("write_fraction", writeFraction, 0, 1);

@@ -16,8 +16,16 @@ import java.util.Objects;
 
 /** Reads workloads. A file overrides fields of its {@code base}; the built-in ones are such files on the class path. */
 public final class Workloads {
-    public static final List<String> BUILT_IN_NAMES =
-            List.of("forlane", "forlane-small", "forlane-minimal", "capacity", "capacity-single", "overload");
+    public static final List<String> BUILT_IN_NAMES = List.of(
+            "forlane",
+            "forlane-dense",
+            "forlane-third",
+            "forlane-small",
+            "forlane-minimal",
+            "capacity",
+            "capacity-single",
+            "failover-light",
+            "overload");
 
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER =

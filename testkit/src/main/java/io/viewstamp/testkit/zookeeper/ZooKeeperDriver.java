@@ -2,6 +2,7 @@ package io.viewstamp.testkit.zookeeper;
 
 import io.netty.channel.EventLoop;
 import io.viewstamp.testkit.cluster.ChildProcesses;
+import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverAdmin;
 import io.viewstamp.testkit.driver.DriverClient;
@@ -45,7 +46,7 @@ public final class ZooKeeperDriver implements Driver {
 
     @Override
     public Cluster startCluster(Layout layout) {
-        return PeerCluster.start(layout, cluster -> {
+        return PeerCluster.start(layout, ZooKeeperConnection::readRole, cluster -> {
             String servers = IntStream.range(0, layout.nodeCount())
                     .mapToObj(id -> "server.%d=127.0.0.1:%d:%d%n"
                             .formatted(id + 1, cluster.allocatePort(), cluster.allocatePort()))
@@ -55,37 +56,36 @@ public final class ZooKeeperDriver implements Driver {
             for (int index = 0; index < layout.nodeCount(); index++) {
                 String name = "zookeeper" + (index + 1);
                 int port = cluster.allocatePort();
-                Path configFile = writeConfiguration(cluster.getDataDirectory(name), index + 1, port, servers);
+                Path configFile = writeConfiguration(
+                        cluster.getDataDirectory(name),
+                        index + 1,
+                        port,
+                        formatTimeouts(layout.shortTimeouts()) + servers);
                 List<String> command = ChildProcesses.buildJavaCommand(
                         "tool", jvmOptions, QuorumPeerMain.class, List.of(configFile.toString()));
                 cluster.launchMember(name, "127.0.0.1:" + port, index, new ProcessBuilder(command));
             }
-            for (String endpoint : cluster.getEndpoints()) {
-                ZooKeeperConnection connection = ZooKeeperConnection.open(endpoint);
-                try {
-                    cluster.waitUntilServing(
-                            endpoint, () -> connection.getState().isConnected());
-                } finally {
-                    connection.closeSession();
-                }
-            }
         });
     }
 
-    private static Path writeConfiguration(Path dataDirectory, int id, int clientPort, String servers) {
+    /** A follower suspects the leader after {@code syncLimit} ticks. The defaults are those of zoo_sample.cfg. */
+    private static String formatTimeouts(boolean shortTimeouts) {
+        long tickMillis = shortTimeouts ? SHORT_TIMEOUT.toMillis() / 5 : 2000;
+        return "tickTime=%d%nsyncLimit=5%ninitLimit=%d%nmaxSessionTimeout=%d%n"
+                .formatted(tickMillis, 20_000 / tickMillis, ZooKeeperConnection.SESSION_TIMEOUT_MILLIS);
+    }
+
+    private static Path writeConfiguration(Path dataDirectory, int id, int clientPort, String extraLines) {
         try {
             Files.writeString(Files.createDirectories(dataDirectory).resolve("myid"), Integer.toString(id));
             return Files.writeString(
                     dataDirectory.resolve("zoo.cfg"), """
-                    tickTime=2000
-                    initLimit=10
-                    syncLimit=5
                     maxClientCnxns=0
                     admin.enableServer=false
                     clientPortAddress=127.0.0.1
                     clientPort=%d
                     dataDir=%s
-                    %s""".formatted(clientPort, dataDirectory, servers));
+                    %s""".formatted(clientPort, dataDirectory, extraLines));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -93,27 +93,34 @@ public final class ZooKeeperDriver implements Driver {
 
     @Override
     public DriverAdmin openAdmin(List<String> endpoints) {
-        return new Admin(ZooKeeperConnection.open(String.join(",", endpoints)));
+        return new Admin(ZooKeeperConnection.open(endpoints, endpoints.getFirst()));
     }
 
     @Override
     public DriverClient openClient(
             List<String> endpoints, Map<String, String> addressTranslations, EventLoop loop, Duration timeout) {
         List<String> followers = endpoints.stream()
-                .filter(endpoint -> !ZooKeeperConnection.isLeader(endpoint))
+                .filter(endpoint -> ZooKeeperConnection.readRole(endpoint) != PeerCluster.Role.LEADER)
                 .toList();
         if (followers.isEmpty()) {
             throw new IllegalArgumentException("endpoints=" + endpoints + " must include a follower");
         }
-        return new Client(followers, loop, new HashMap<>());
+        return new Client(endpoints, followers, loop, new HashMap<>());
     }
 
-    private record Client(List<String> endpoints, EventLoop loop, Map<String, ZooKeeperConnection> connections)
+    private record Client(
+            List<String> endpoints,
+            List<String> followers,
+            EventLoop loop,
+            Map<String, ZooKeeperConnection> connections)
             implements DriverClient {
         @Override
         public DriverNamespace openNamespace(String name) {
-            String endpoint = endpoints.get(Math.floorMod(NEXT_ENDPOINT.getAndIncrement(), endpoints.size()));
-            return new ZooKeeperNamespace(connections.computeIfAbsent(endpoint, ZooKeeperConnection::open), loop, name);
+            String endpoint = followers.get(Math.floorMod(NEXT_ENDPOINT.getAndIncrement(), followers.size()));
+            return new ZooKeeperNamespace(
+                    connections.computeIfAbsent(endpoint, _ -> ZooKeeperConnection.open(endpoints, endpoint)),
+                    loop,
+                    name);
         }
 
         @Override
@@ -136,11 +143,16 @@ public final class ZooKeeperDriver implements Driver {
         }
 
         private static void runCall(BlockingCall call) {
-            try {
-                call.run();
-            } catch (KeeperException | InterruptedException e) {
-                throw new IllegalStateException(e);
-            }
+            Polling.waitUntil("a connection to ZooKeeper", Duration.ofMinutes(1), () -> {
+                try {
+                    call.run();
+                    return true;
+                } catch (KeeperException.ConnectionLossException e) {
+                    return false;
+                } catch (KeeperException | InterruptedException e) {
+                    throw new IllegalStateException(e);
+                }
+            });
         }
 
         @Override

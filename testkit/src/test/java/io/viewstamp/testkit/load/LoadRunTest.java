@@ -32,7 +32,7 @@ class LoadRunTest {
     private static final String WORKLOAD_JSON = """
             {"node_count": 3, "namespace_count": 2, "five_member_namespace_count": 0, "data_bytes": 200000,
              "worker_count": 10, "session_count": 16, "session_ttl_millis": 2000, "shard_count": 6,
-             "leadership_changes_per_minute": 600, "ops_per_second": 500}
+             "shard_set_fraction": 0, "leadership_changes_per_minute": 600, "ops_per_second": 500}
             """;
 
     private static Workload workload;

@@ -11,6 +11,7 @@ import io.viewstamp.testkit.history.Outcome;
 import io.viewstamp.testkit.history.Result;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import org.HdrHistogram.EncodableHistogram;
@@ -47,9 +48,9 @@ class WindowStatisticsTest {
     @Test
     void measuresAHandoffThatEndsAfterTheWindow() throws IOException {
         try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, "w")) {
-            writer.append(createOperation("ns", Call.lead("e", 2), 195, 10, 195, Outcome.OK, Candidate.RESIGNED));
-            writer.append(createOperation("ns", Call.lead("e", 3), 900, 207, 900, Outcome.OK, Candidate.LOST));
-            writer.append(createOperation("ns", Call.lead("f", 4), 150, 10, 150, Outcome.OK, Candidate.LOST));
+            writer.append(createOperation("ns", Call.lead("e", 2), 195, 10, 195, Outcome.OK, Ownership.RESIGNED));
+            writer.append(createOperation("ns", Call.lead("e", 3), 900, 207, 900, Outcome.OK, Ownership.LOST));
+            writer.append(createOperation("ns", Call.lead("f", 4), 150, 10, 150, Outcome.OK, Ownership.LOST));
         }
         WindowStatistics window = measureWindow();
         assertThat(window.getHandoffs().getPercentileMillis(100)).isCloseTo(12, within(0.02));
@@ -67,9 +68,11 @@ class WindowStatisticsTest {
         LatencyLog.writeFile(
                 file,
                 CompactHistory.openDirectory(directory),
-                1000 * MILLISECOND_NANOS,
-                11_000 * MILLISECOND_NANOS,
-                Instant.ofEpochSecond(1_900_000_000));
+                new LatencyLog.Period(
+                        1000 * MILLISECOND_NANOS,
+                        11_000 * MILLISECOND_NANOS,
+                        Instant.ofEpochSecond(1_900_000_000),
+                        Duration.ofSeconds(5)));
         try (HistogramLogReader reader = new HistogramLogReader(file.toFile())) {
             EncodableHistogram reads = reader.nextIntervalHistogram();
             assertThat(reads.getTag()).isEqualTo("ns/read");

@@ -47,6 +47,12 @@ class LoadPlanTest {
                         .flatMap(user -> user.candidacies().stream())
                         .filter(NamespacePlan.Candidacy::initialLeader)
                         .count())
+                .isEqualTo(plan.getElectionCount())
+                .isBetween(1900L, 2100L);
+        assertThat(plan.getElectionCount()
+                        + namespaces.stream()
+                                .mapToInt(NamespacePlan::shardSetSize)
+                                .sum())
                 .isEqualTo(4000);
     }
 

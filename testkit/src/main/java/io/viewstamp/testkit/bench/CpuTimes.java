@@ -1,0 +1,53 @@
+package io.viewstamp.testkit.bench;
+
+import io.viewstamp.testkit.driver.Driver;
+import io.viewstamp.testkit.load.LoadRun;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cumulative CPU times at one moment.
+ *
+ * @param steal how long this machine's cores have waited for those of its host
+ */
+record CpuTimes(long timeNanos, Duration servers, Duration generators, Duration steal) {
+    private static final int STEAL_COLUMN = 8;
+    private static final Duration CLOCK_TICK = Duration.ofMillis(10);
+
+    /** Mean numbers of cores. */
+    record Usage(double serverCores, double generatorCores, double stealCores) {
+        void addTo(Report report) {
+            report.addDecimal("server_cpu_cores", serverCores)
+                    .addDecimal("generator_cpu_cores", generatorCores)
+                    .addDecimal("steal_cores", stealCores);
+        }
+    }
+
+    /** {@code cluster} is null if the servers run elsewhere. */
+    static CpuTimes read(Driver.@Nullable Cluster cluster, LoadRun run) {
+        try {
+            String[] totals =
+                    Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
+            return new CpuTimes(
+                    System.nanoTime(),
+                    cluster == null ? Duration.ZERO : cluster.getCpuTime(),
+                    run.getGeneratorCpuTime(),
+                    CLOCK_TICK.multipliedBy(Long.parseLong(totals[STEAL_COLUMN])));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The servers' figure requires that none has restarted, and is NaN if they run elsewhere. */
+    Usage getUsageSince(CpuTimes start) {
+        double elapsedNanos = (double) (timeNanos - start.timeNanos);
+        return new Usage(
+                servers.isZero() ? Double.NaN : servers.minus(start.servers).toNanos() / elapsedNanos,
+                generators.minus(start.generators).toNanos() / elapsedNanos,
+                steal.minus(start.steal).toNanos() / elapsedNanos);
+    }
+}

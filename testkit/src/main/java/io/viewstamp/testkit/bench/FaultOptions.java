@@ -1,0 +1,41 @@
+package io.viewstamp.testkit.bench;
+
+import io.viewstamp.testkit.load.LatencyTimeline;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of {@code bench} that concern faults. */
+final class FaultOptions {
+    @Option(
+            names = "--faults",
+            paramLabel = "LIST",
+            split = ",",
+            description =
+                    "Follows the measured time with these, in order: kill, pause, partition, rolling-restart, restart-all; or all.")
+    private List<String> names = List.of();
+
+    @Option(
+            names = "--outage",
+            paramLabel = "D",
+            description = "How long a node stays killed, paused or partitioned. Default: 12s, which exceeds the TTL.")
+    Duration outage = Duration.ofSeconds(12);
+
+    @Option(
+            names = "--recovery",
+            paramLabel = "D",
+            description = "How long to measure once all groups are healthy again. Default: 20s.")
+    Duration recovery = Duration.ofSeconds(20);
+
+    @Option(names = "--short-timeouts", description = "Makes ZooKeeper or etcd suspect its leader after 200 ms.")
+    boolean shortTimeouts;
+
+    /** Throws {@link IllegalArgumentException} for invalid options. */
+    List<Fault> listFaults() {
+        if (outage.compareTo(LatencyTimeline.WINDOW) < 0) {
+            throw new IllegalArgumentException(
+                    "--outage=" + outage.toMillis() + "ms must cover the failover window of 5s");
+        }
+        return Fault.parseNames(names);
+    }
+}

@@ -1,0 +1,122 @@
+package io.viewstamp.testkit.bench;
+
+import io.viewstamp.testkit.cluster.PacketFilter;
+import io.viewstamp.testkit.cluster.ServerProcess;
+import io.viewstamp.testkit.driver.Driver;
+import io.viewstamp.testkit.driver.DriverAdmin;
+import io.viewstamp.testkit.load.LoadRun;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Injects one {@link Fault} at a time into a cluster under load, and removes it again. */
+final class FaultSequence {
+    private static final Logger LOG = LoggerFactory.getLogger(FaultSequence.class);
+
+    /** When a fault began, when its removal began, and when all groups were healthy again. */
+    record Times(long faultNanos, long returnNanos, long healthyNanos) {}
+
+    /**
+     * One completed fault.
+     *
+     * @param target the primary of the busiest namespace, as in {@code placements}, before the fault
+     */
+    record Episode(
+            Fault fault,
+            ServerProcess target,
+            Map<String, Driver.Placement> placements,
+            Times times,
+            long endNanos,
+            long expiredSessionCount,
+            GroupChanges groupChanges,
+            CpuTimes.Usage cpuUsage) {}
+
+    private final LoadRun run;
+    private final Driver.Cluster cluster;
+    private final FaultOptions options;
+
+    FaultSequence(LoadRun run, Driver.Cluster cluster, FaultOptions options) {
+        this.run = run;
+        this.cluster = cluster;
+        this.options = options;
+    }
+
+    /** Waits until the cluster is healthy, and returns the placements from the busiest namespace down. */
+    static Map<String, Driver.Placement> readPlacements(LoadRun run, Driver.Cluster cluster) {
+        Function<String, Driver.Placement> locator = cluster.waitUntilHealthy();
+        Map<String, Driver.Placement> placements = new LinkedHashMap<>();
+        run.getNamespaces().forEach(namespace -> placements.put(namespace.name(), locator.apply(namespace.name())));
+        return placements;
+    }
+
+    Episode runFault(Fault fault) throws InterruptedException {
+        run.refreshCounts();
+        long expiredBefore = run.getExpiredSessionCount();
+        Map<String, DriverAdmin.GroupPosition> positionsBefore = run.getAdmin().getGroupPositions();
+        CpuTimes cpuBefore = CpuTimes.read(null, run);
+        Map<String, Driver.Placement> placements = readPlacements(run, cluster);
+        ServerProcess target = placements.values().iterator().next().primary();
+        LOG.info("{}; {} leads the busiest namespace", fault.getOptionName(), target.getName());
+        Times times = switch (fault) {
+            case KILL -> failTemporarily(target::kill, target::launch);
+            case PAUSE -> failTemporarily(target::pause, target::resume);
+            case PARTITION -> partitionServer(target);
+            case ROLLING_RESTART -> restartOneByOne();
+            case RESTART_ALL -> restartAll();
+        };
+        Thread.sleep(options.recovery);
+        run.refreshCounts();
+        return new Episode(
+                fault,
+                target,
+                placements,
+                times,
+                System.nanoTime(),
+                run.getExpiredSessionCount() - expiredBefore,
+                GroupChanges.countBetween(positionsBefore, run.getAdmin().getGroupPositions()),
+                CpuTimes.read(null, run).getUsageSince(cpuBefore));
+    }
+
+    private Times failTemporarily(Runnable inject, Runnable remove) throws InterruptedException {
+        long faultNanos = System.nanoTime();
+        inject.run();
+        Thread.sleep(options.outage);
+        LOG.info("the node returns");
+        long returnNanos = System.nanoTime();
+        remove.run();
+        return waitUntilHealthy(faultNanos, returnNanos);
+    }
+
+    private Times partitionServer(ServerProcess target) throws InterruptedException {
+        return failTemporarily(() -> PacketFilter.isolateServer(target), PacketFilter::removeRules);
+    }
+
+    private Times restartOneByOne() {
+        long startNanos = System.nanoTime();
+        for (ServerProcess server : cluster.getServers()) {
+            cluster.waitUntilHealthy();
+            server.terminate();
+            server.launch();
+        }
+        return waitUntilHealthy(startNanos, startNanos);
+    }
+
+    /** As in a power loss, except that the page cache survives and the kernel resets the clients' connections. */
+    private Times restartAll() {
+        long faultNanos = System.nanoTime();
+        cluster.getServers().forEach(ServerProcess::pause);
+        cluster.getServers().parallelStream().forEach(ServerProcess::kill);
+        cluster.getServers().forEach(ServerProcess::deleteRuntimeDirectory);
+        long launchNanos = System.nanoTime();
+        cluster.getServers().forEach(ServerProcess::launch);
+        return waitUntilHealthy(faultNanos, launchNanos);
+    }
+
+    private Times waitUntilHealthy(long faultNanos, long returnNanos) {
+        cluster.waitUntilHealthy();
+        LOG.info("all groups are healthy");
+        return new Times(faultNanos, returnNanos, System.nanoTime());
+    }
+}

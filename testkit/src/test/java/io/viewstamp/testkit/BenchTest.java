@@ -1,0 +1,121 @@
+package io.viewstamp.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.viewstamp.testkit.history.Call;
+import io.viewstamp.testkit.history.CompactHistory;
+import io.viewstamp.testkit.history.CompactHistoryWriter;
+import io.viewstamp.testkit.history.Operation;
+import io.viewstamp.testkit.history.Outcome;
+import io.viewstamp.testkit.history.Result;
+import io.viewstamp.testkit.load.LatencyLog;
+import io.viewstamp.testkit.load.LatencyTimeline;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+    private static final long MILLISECOND_NANOS = 1_000_000;
+    private static final Instant START_TIME = Instant.ofEpochSecond(1_900_000_000);
+
+    private final StringWriter errors = new StringWriter();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void killUnderLoadWithShardSetsIsMeasuredAndAttributed() throws IOException {
+        Path workload = Files.writeString(directory.resolve("workload.json"), """
+                {"base": "forlane-minimal", "node_count": 3, "namespace_count": 3, "five_member_namespace_count": 0,
+                 "session_count": 40, "shard_set_fraction": 0.5, "warm_up_seconds": 0, "duration_seconds": 1}
+                """);
+        JsonNode result = runBench(
+                0, workload + " --faults kill --outage 5s --recovery 1s --stages --output-directory " + directory);
+
+        assertThat(result.at("/kill/view_change_count").asLong()).isPositive();
+        assertThat(result.at("/kill/failover_p99_ms").asDouble()).isPositive();
+        assertThat(result.at("/kill/slowest_stages_ms")).isNotEmpty();
+        assertThat(directory.resolve(result.at("/kill/node").asText() + ".log"))
+                .content()
+                .contains("event=serving");
+        Set<String> elections = new HashSet<>();
+        CompactHistory.openDirectory(directory.resolve("history"))
+                .forEachOperation(
+                        "bench-000", operation -> elections.add(operation.call().election()));
+        assertThat(elections).contains("shard-0", "shards/0");
+    }
+
+    @Test
+    void latencyMergesPartsAndSelectsByTimeAndRole() throws IOException {
+        String logs = "latency " + writeLog("a", "a.hlog", 300) + " " + writeLog("b", "b.hlog.gz", 40);
+        Path status = Files.writeString(directory.resolve("status.json"), """
+                {"namespaces": [{"name": "a", "primary": "n1", "members": [{"node": "n1"}, {"node": "n2"}]},
+                                {"name": "b", "primary": "n2", "members": [{"node": "n1"}, {"node": "n2"}]}]}
+                """);
+        String atFault = logs + " --from 1900000006.1";
+
+        assertThat(runBench(0, atFault).get("read_count").asInt()).isEqualTo(1000);
+        assertP99(atFault + " --status " + status + " --primary-on n1", 300);
+        assertP99(atFault + " --status " + status + " --backup-on n1", 40);
+        assertP99(atFault + " --namespaces b", 40);
+        assertP99(logs + " --from " + START_TIME, 1);
+        assertThat(runBench(0, logs + " --duration 20s --from " + START_TIME)
+                        .get("worst_5s_p99_ms")
+                        .asDouble())
+                .isCloseTo(300, within(3.0));
+    }
+
+    @Test
+    void invalidOptionsAreNamed() throws IOException {
+        runBench(2, "forlane --faults flood");
+        runBench(2, "capacity --faults kill");
+        runBench(2, "forlane-third --endpoints 127.0.0.1:1");
+        runBench(2, "latency --from 0 " + Files.writeString(directory.resolve("text"), "text\n"));
+        assertThat(errors.toString())
+                .contains("--faults=flood", "need --rate", "needs --credentials", "not a latency log");
+    }
+
+    private void assertP99(String arguments, double expectedMillis) throws IOException {
+        assertThat(runBench(0, arguments).get("p99_ms").asDouble())
+                .isCloseTo(expectedMillis, within(expectedMillis / 100));
+    }
+
+    /** Logs 100 reads a second for 20 s. They take 1 ms, except from 6.1 s to 6.25 s. */
+    private Path writeLog(String namespace, String fileName, long slowMillis) throws IOException {
+        Path historyDirectory = Files.createDirectory(directory.resolve(namespace));
+        try (CompactHistoryWriter writer = new CompactHistoryWriter(historyDirectory, "w")) {
+            for (long millis = 0; millis < 20_000; millis += 10) {
+                long nanos = millis * MILLISECOND_NANOS;
+                long latencyMillis = millis >= 6100 && millis < 6250 ? slowMillis : 1;
+                writer.append(Operation.invoke("c", namespace, 0, Call.get("k"), nanos, nanos)
+                        .complete(Outcome.OK, Result.atRevision(1), nanos + latencyMillis * MILLISECOND_NANOS));
+            }
+        }
+        Path file = directory.resolve(fileName);
+        LatencyLog.writeFile(
+                file,
+                CompactHistory.openDirectory(historyDirectory),
+                new LatencyLog.Period(0, 20_000 * MILLISECOND_NANOS, START_TIME, LatencyTimeline.STEP));
+        return file;
+    }
+
+    private JsonNode runBench(int expectedExitCode, String arguments) throws IOException {
+        StringWriter output = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute(("bench " + arguments + " --json").split(" ", -1));
+        assertThat(exitCode).as("%s", errors).isEqualTo(expectedExitCode);
+        return new ObjectMapper().readTree(output.toString());
+    }
+}
