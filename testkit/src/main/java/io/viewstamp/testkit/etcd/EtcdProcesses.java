@@ -28,7 +28,7 @@ final class EtcdProcesses {
     static PeerCluster start(Driver.Layout layout, int clusterCount) {
         return PeerCluster.start(layout, EtcdProcesses::readRole, processes -> {
             for (int index = 0; index < clusterCount; index++) {
-                launchCluster(processes, layout.nodeCount(), index);
+                launchCluster(processes, layout.nodeCount(), index, layout.shortTimeouts());
             }
         });
     }
@@ -38,7 +38,7 @@ final class EtcdProcesses {
         return endpoint.substring(endpoint.indexOf('@') + 1);
     }
 
-    private static void launchCluster(PeerCluster processes, int nodeCount, int clusterIndex) {
+    private static void launchCluster(PeerCluster processes, int nodeCount, int clusterIndex, boolean shortTimeouts) {
         IntFunction<String> getName = node -> "etcd" + clusterIndex + "-" + node;
         List<String> peerUrls = Stream.generate(() -> "http://127.0.0.1:" + processes.allocatePort())
                 .limit(nodeCount)
@@ -60,6 +60,14 @@ final class EtcdProcesses {
                     "--initial-cluster=" + initialCluster,
                     "--backend-batch-interval=10ms",
                     "--quota-backend-bytes=8589934592");
+            if (shortTimeouts) {
+                long timeoutMillis = Driver.SHORT_TIMEOUT.toMillis();
+                builder.command()
+                        .addAll(List.of(
+                                "--election-timeout=" + timeoutMillis,
+                                "--heartbeat-interval=" + timeoutMillis / 10,
+                                "--pre-vote"));
+            }
             int coreCount = processes.getCores(node).size();
             builder.environment().keySet().removeIf(variable -> variable.startsWith("ETCD_"));
             builder.environment().put("GOGC", "400");
