@@ -76,6 +76,44 @@ Learners do not sync the no-op: they fetch only committed entries, and report wh
 Three scripted tests reached their state through a proposal that a remaining backup had not acknowledged. They now let the no-op
 through and drop what follows. No assertion was removed. That change has had no second reader.
 
+### Why learners need not sync the no-op
+
+The no-op protects availability only. Safety does not depend on what a learner holds when it is named, even after a power loss:
+
+1. The reconfiguration entry commits on f+1 members of the *old* epoch, whose disks then hold the whole log before it. A learner
+   counts toward no quorum of that epoch.
+2. A new member is `Transitioning`, and casts no vote, until it has executed that entry. `StateTransfer.install` writes the metadata
+   with the entries, so `EpochStarted`, `LearnerProgress` and every vote wait for the sync. A power loss undoes nothing that a
+   learner has reported, which also makes `--trust-disk` safe here.
+3. After a reboot a learner has another incarnation than the one that the configuration names, so it enters the epoch recovering. An
+   ordinary recovery copies the primary's log. A group recovery starts no view until some log reaches the start of the epoch, and
+   fetches it from the previous members otherwise.
+4. An old member that holds the entry keeps it until a quorum of the new members has sent `EpochStarted`. So at every moment the log is
+   on f+1 disks of one of the two configurations.
+
+`ReconfigurationPowerLossTest` cuts the power of all nodes after every delivery, flush and sync of two swaps and a growth, in two of
+them with learners that hold nothing, and with and without one corrupt disk. A sync by the learners would add two round trips to
+each reconfiguration and only narrow the 500 ms above, so it was not built.
+
+## Sources of committed entries
+
+"Any replica can be the source of committed entries" was wrong. They are in the log of every view from the one in which they committed,
+but not of earlier views. The rule that makes a transfer safe is: **a replica's view is at least the one in which its executed entries
+committed.** Between members it holds because a message raises the recipient's view before it is handled. A non-member's view was
+ignored, since a replaced member holds exactly the start of the epoch. But a replaced member can become a learner of the same epoch. A
+transitioning member fetched view 1's entries from one, became a backup of view 0, and acknowledged more than the deposed primary's log.
+
+| Transfer | Source | Why the rule holds |
+|---|---|---|
+| View change, recovery, a lagging backup | A member | Its reply raises the view, which cancels the transfer |
+| The start of an epoch, for `Transitioning` and `GroupRecovery` | A member | Its reply raises the view |
+| The same | A previous member | `MessageDispatcher` drops entries and checkpoint offers from a source that is beyond the start of the epoch |
+| A checkpoint download that outlives its role | Any of these | The offer passed one of the checks above, and views only rise within an epoch |
+| A learner | The primary | It stores the primary's view, and its entries all precede the epoch that it joins |
+
+Raising the recipient's view to the learner's would also work, but learners of the previous release send view 0. So would silence from
+learners, with the same flaw. No progress is lost: a learner has entries of an epoch only once a quorum of its members holds them.
+
 ## Random schedules
 
 `RandomScheduleTest` reorders, duplicates and delays any message, across restarts and epochs, which TCP in the whole-node

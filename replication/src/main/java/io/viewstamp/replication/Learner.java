@@ -54,6 +54,10 @@ final class Learner implements Role {
         if (envelope.message() instanceof LearnerTarget target) {
             onTarget(sender, target);
         } else if (transfer != null) {
+            if (envelope.view() > context.metadata.view) {
+                // A forced recovery needs the view to tell which logs contain this replica's entries.
+                context.transitions.promiseView(envelope.view());
+            }
             transfer.onMessage(sender, envelope.message());
             finishTransferIfComplete(transfer);
         }

@@ -112,9 +112,20 @@ final class MessageDispatcher {
                     context.send(sender, new EpochStarted());
                 }
             }
-            case LearnerProgress _, NewState _, CheckpointOffer _ ->
-                transitions.getRole().onMessage(sender, envelope);
+            case LearnerProgress _ -> transitions.getRole().onMessage(sender, envelope);
+            case NewState reply -> dispatchStateOfNonMember(sender, envelope, reply.commitNumber());
+            case CheckpointOffer offer -> dispatchStateOfNonMember(sender, envelope, offer.opNumber());
             default -> {}
+        }
+    }
+
+    /**
+     * Entries of this epoch come only from members, whose view the recipient promises first. A previous member may be
+     * a learner by now, and its entries may be missing from the log of the recipient's view. See LearnerSourceTest.
+     */
+    private void dispatchStateOfNonMember(String sender, Envelope envelope, long commitNumber) {
+        if (commitNumber <= metadata.configuration.startOpNumber()) {
+            transitions.getRole().onMessage(sender, envelope);
         }
     }
 

@@ -23,7 +23,7 @@ final class Metadata {
     Configuration configuration;
     Mode mode;
 
-    /** A promise not to take part in any lower view. */
+    /** A promise not to take part in any lower view. No executed entry of this epoch committed in a higher one. */
     long view;
 
     /** The log holds at least the initial log of this view. Changes only together with the log. */
