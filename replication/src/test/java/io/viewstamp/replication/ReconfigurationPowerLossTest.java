@@ -30,7 +30,8 @@ class ReconfigurationPowerLossTest {
                         group.assertConverges("w");
                     } catch (AssertionError | RuntimeException e) {
                         throw new AssertionError(
-                                "stepCount=" + stepCount + " condition=" + condition + " corruptNode=" + corruptNode, e);
+                                "stepCount=" + stepCount + " condition=" + condition + " corruptNode=" + corruptNode,
+                                e);
                     }
                 }
             }
@@ -41,8 +42,11 @@ class ReconfigurationPowerLossTest {
         var group = new TestGroup(1, "A", "B", "C");
         group.commit("w");
         group.dropRule = packet -> {
-            assertReportedStateIsDurable(group.getNode(packet.from()), packet.envelope().message());
-            return learnersEmpty && packet.is(NewState.class) && packet.envelope().epoch() == 0;
+            assertReportedStateIsDurable(
+                    group.getNode(packet.from()), packet.envelope().message());
+            return learnersEmpty
+                    && packet.is(NewState.class)
+                    && packet.envelope().epoch() == 0;
         };
         group.requestMembers(nextMembers.chars().mapToObj(Character::toString).toArray(String[]::new));
         return group;

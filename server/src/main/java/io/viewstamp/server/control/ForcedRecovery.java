@@ -15,9 +15,9 @@ import io.viewstamp.server.control.ControlProto.ExportKeys;
 import io.viewstamp.server.control.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.ControlProto.ReplicaState;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -37,10 +37,6 @@ final class ForcedRecovery {
 
     /** Keeps new revisions above the lost ones even if the wall clock is behind the old group's revisions. */
     private static final long LOST_REVISION_MARGIN = 1_000_000;
-
-    private static final Comparator<Survivor> LOG_ORDER = Comparator.comparingLong(Survivor::epoch)
-            .thenComparingLong(Survivor::lastNormalView)
-            .thenComparingLong(Survivor::opNumber);
 
     private final ControlContext context;
     private final NamespaceLifecycle lifecycle;
@@ -126,36 +122,30 @@ final class ForcedRecovery {
         return starter.chooseMembers(oldGroup.namespace(), aliveCount < oldSize ? Math.min(oldSize, 3) : oldSize);
     }
 
-    /**
-     * Returns the replica whose log would win a view change, or nothing if it is certain that no member has a log. A
-     * replica that has entered a later epoch without its state ranks high, so logs that lack a committed entry are
-     * excluded first.
-     */
+    /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
     private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
         return ClusterSurvey.collect(context, List.of(group.groupId())).thenApply(survey -> {
             Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
-            long minOpNumber = replicas.values().stream()
-                    .map(ReplicaState::getCommitNumber)
-                    .reduce(1L, Math::max);
-            List<Survivor> survivors = new ArrayList<>();
             replicas.forEach((node, replica) -> {
                 if (replica.getServing()) {
                     throw createServingFailure(group, node);
                 }
-                if (replica.getOpNumber() >= minOpNumber) {
-                    if (replica.getLoading()) {
-                        throw new ControlException(
-                                FailureCode.UNAVAILABLE,
-                                "node " + node + " is still loading the state of namespace " + group.namespace());
-                    }
-                    survivors.add(new Survivor(
-                            node,
-                            replica.getEpoch(),
-                            replica.getLastNormalView(),
-                            replica.getOpNumber(),
-                            replica.getInfo()));
-                }
             });
+            List<Survivor> survivors = new ArrayList<>();
+            for (String node : SurvivingLogs.rankNodes(replicas)) {
+                ReplicaState replica = Objects.requireNonNull(replicas.get(node));
+                if (replica.getLoading()) {
+                    throw new ControlException(
+                            FailureCode.UNAVAILABLE,
+                            "node " + node + " is still loading the state of namespace " + group.namespace());
+                }
+                survivors.add(new Survivor(
+                        node,
+                        replica.getEpoch(),
+                        replica.getLastNormalView(),
+                        replica.getOpNumber(),
+                        replica.getInfo()));
+            }
             List<String> silentMembers = group.members().stream()
                     .filter(node ->
                             !survey.hasReplied(node) && context.getNodeNames().contains(node))
@@ -166,7 +156,7 @@ final class ForcedRecovery {
                         "no reachable node has data of namespace " + group.namespace() + ", but " + silentMembers
                                 + " may; restart one of them, or remove them all to continue with an empty namespace");
             }
-            return survivors.stream().max(LOG_ORDER);
+            return survivors.stream().findFirst();
         });
     }
 

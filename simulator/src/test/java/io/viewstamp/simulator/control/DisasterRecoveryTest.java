@@ -11,7 +11,9 @@ import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.RangeResponse;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +65,50 @@ class DisasterRecoveryTest {
                 .isZero();
         cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
         assertThat(cluster.campaign(newGroupId, 10_000)).isGreaterThan(lostRevision);
+    }
+
+    @Test
+    void forcedRecoveryPrefersALearnersCommittedLogToADeposedPrimarysLongerLog() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        long oldGroupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(oldGroupId, "key", "old");
+        String deposedPrimary = cluster.getStatus("n1", "orders").getPrimary();
+        cluster.partition(deposedPrimary);
+        for (int index = 0; index < 50; index++) {
+            var _ = cluster.send(
+                    deposedPrimary, Requests.put("key", "uncommitted").setGroupId(oldGroupId));
+        }
+        cluster.runForMillis(8_000);
+        cluster.put(oldGroupId, "key", "committed");
+
+        // Without the backup's acknowledgements, the move is never proposed and n1 stays a learner.
+        String primary = cluster.getStatus("n1", "orders").getPrimary();
+        String backup = Stream.of("n4", "n5", "n6")
+                .filter(node -> !node.equals(deposedPrimary) && !node.equals(primary))
+                .findFirst()
+                .orElseThrow();
+        AtomicBoolean learnerStarted = new AtomicBoolean();
+        cluster.replicaListener = (node, groupId) -> {
+            if (node.equals("n1") && groupId == oldGroupId && !learnerStarted.getAndSet(true)) {
+                cluster.getNode(backup).stallDisk(10_000);
+            }
+        };
+        var _ = cluster.sendAdmin("n1", Requests.move("orders", primary, backup, "n1"));
+        cluster.waitUntil("n1 is a learner", learnerStarted::get);
+        cluster.runForMillis(500);
+        cluster.getNode(primary).kill();
+        cluster.getNode(backup).kill();
+        // The restart discards the StartView that the partition has delayed.
+        cluster.getNode(deposedPrimary).kill();
+        cluster.getNode(deposedPrimary).start();
+        cluster.partition();
+        cluster.runForMillis(10_000);
+
+        long newGroupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        assertThat(cluster.getValues(newGroupId, "key")).containsExactly("committed");
     }
 
     @Test
