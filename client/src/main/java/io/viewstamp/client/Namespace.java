@@ -4,6 +4,7 @@ import io.viewstamp.client.internal.Blocking;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.ShardSetInfo;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,6 +35,13 @@ public interface Namespace extends KeyValueStore {
         return Blocking.call(() -> openSessionAsync(ttl));
     }
 
+    /** Returns the sessions of all clients, oldest first. It includes those that exist throughout the call. */
+    CompletableFuture<List<SessionOverview>> listSessionsAsync();
+
+    default List<SessionOverview> listSessions() {
+        return Blocking.call(this::listSessionsAsync);
+    }
+
     /** Ends any client's session. Successors of its grants wait one TTL. Returns the revision. */
     CompletableFuture<Long> revokeSessionAsync(long sessionId);
 
@@ -54,6 +62,34 @@ public interface Namespace extends KeyValueStore {
         return Blocking.call(() -> observeLeaderAsync(election, listener));
     }
 
+    /** Returns the shard sets in the order of their names. */
+    CompletableFuture<List<ShardSetOverview>> listShardSetsAsync();
+
+    default List<ShardSetOverview> listShardSets() {
+        return Blocking.call(this::listShardSetsAsync);
+    }
+
+    /** Reads the workers and shards of a set. Fails with the code NOT_FOUND if it does not exist. */
+    CompletableFuture<ShardSetStatus> getShardSetStatusAsync(String shardSet);
+
+    default ShardSetStatus getShardSetStatus(String shardSet) {
+        return Blocking.call(() -> getShardSetStatusAsync(shardSet));
+    }
+
+    /**
+     * Reports the current owners of a set, which need not exist, and then a table after each change. Changes may be
+     * merged during a failover and for a slow listener.
+     */
+    CompletableFuture<Subscription> observeShardSetAsync(String shardSet, StreamListener<ShardOwners> listener);
+
+    default Subscription observeShardSet(String shardSet, StreamListener<ShardOwners> listener) {
+        return Blocking.call(() -> observeShardSetAsync(shardSet, listener));
+    }
+
+    /** Returns a handle without contacting the cluster. */
+    ShardSetAdmin getShardSetAdmin(String shardSet);
+
+    /** Like {@link #getShardSetStatusAsync}, but returns the wire message. */
     CompletableFuture<ShardSetInfo> getShardSetAsync(String shardSet);
 
     default ShardSetInfo getShardSet(String shardSet) {

@@ -56,11 +56,18 @@ public interface Session extends AutoCloseable {
         return Blocking.call(() -> joinShardSetAsync(shardSet, shardCount, workerName, options, listener));
     }
 
-    /** Joins with the default options, except that the callbacks of {@code listener} run one at a time. */
+    /**
+     * Joins with the default options, except that the callbacks of {@code listener} run one at a time, and that it gets
+     * only shards below {@code shardCount}, also after a resize.
+     */
     default CompletableFuture<ShardMembership> joinShardSetAsync(
             String shardSet, int shardCount, String workerName, ShardListener listener) {
         return joinShardSetAsync(
-                shardSet, shardCount, workerName, ShardOptions.defaults().withParallelCallbacks(false), listener);
+                shardSet,
+                shardCount,
+                workerName,
+                ShardOptions.defaults().withParallelCallbacks(false).withResizeAccepted(false),
+                listener);
     }
 
     default ShardMembership joinShardSet(String shardSet, int shardCount, String workerName, ShardListener listener) {

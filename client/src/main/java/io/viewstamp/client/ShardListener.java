@@ -21,4 +21,10 @@ public interface ShardListener {
 
     /** Like {@link #onReleased(int, LossReason)}, for a listener that needs no reason. */
     default void onReleased(int shard) {}
+
+    /**
+     * Reports that a newer process has taken over this worker's instance id, so this one should exit. It runs once per
+     * membership, after its shards are released and it has ended. A join after the takeover ends this way at once.
+     */
+    default void onReplaced() {}
 }

@@ -17,7 +17,13 @@ public interface ShardMembership extends AutoCloseable {
     /** Returns the owned shards in ascending order. */
     List<Integer> getOwnedShards();
 
-    /** Releases every shard through the listener, then leaves the set. Do not wait for it inside the listener. */
+    /** True once a newer process has taken over the instance id. See {@link ShardListener#onReplaced}. */
+    boolean isReplaced();
+
+    /**
+     * Releases every shard through the listener, then leaves the set. Each shard moves as soon as it is released. Do
+     * not wait for it inside the listener.
+     */
     CompletableFuture<Void> leaveAsync();
 
     default void leave() {

@@ -12,16 +12,14 @@ import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The order and the timeouts of shard callbacks. A task that the executor defers stands for a slow callback. */
+/** The order and the timeouts of shard callbacks. */
 class ShardCallbackTest extends ScriptedTest {
     private static final ShardOptions PARALLEL = ShardOptions.defaults();
     private static final ShardOptions SERIAL = PARALLEL.withParallelCallbacks(false);
@@ -29,19 +27,10 @@ class ShardCallbackTest extends ScriptedTest {
     private record Member(Session session, ShardMembership membership, Exchange grants) {}
 
     private final List<String> calls = new ArrayList<>();
-    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
-    private boolean defersNextTask;
+    private final DeferringExecutor executor = new DeferringExecutor(loop);
     private final ShardListener listener = new RecordingListener();
-    private final ViewstampClient worker = cluster.createBuilder()
-            .callbackExecutor(task -> {
-                if (defersNextTask) {
-                    defersNextTask = false;
-                    deferredTasks.add(task);
-                } else {
-                    task.run();
-                }
-            })
-            .build();
+    private final ViewstampClient worker =
+            cluster.createBuilder().callbackExecutor(executor).build();
 
     private class RecordingListener implements ShardListener {
         @Override
@@ -67,11 +56,6 @@ class ShardCallbackTest extends ScriptedTest {
         return new Member(session, getValue(joined), grants);
     }
 
-    private void runDeferredTask() {
-        deferredTasks.remove().run();
-        loop.runDueTasks();
-    }
-
     private List<String> takeResignations() {
         List<Exchange> writes = a.takeWrites();
         writes.forEach(write -> write.respondWithRevision(11));
@@ -85,14 +69,14 @@ class ShardCallbackTest extends ScriptedTest {
     void callbacksAlternateAcrossSessions(boolean parallel, boolean reusesListener) {
         ShardOptions options = PARALLEL.withParallelCallbacks(parallel);
         Member first = joinSet("w", options, listener, 10, 0);
-        defersNextTask = true;
+        executor.deferNextTask();
         first.grants().reject(FailureCode.SESSION_NOT_FOUND);
         Member second = reusesListener
                 ? joinSet("renamed", options, listener, 20, 0)
                 : joinSet("w", options, new RecordingListener(), 20, 0);
         assertThat(calls).containsExactly("acquired 0");
         assertThat(second.membership().isOwner(0)).isFalse();
-        runDeferredTask();
+        executor.runDeferredTask();
         assertThat(calls).containsExactly("acquired 0", "released 0 SESSION_ENDED", "acquired 0");
         assertThat(second.membership().isOwner(0)).isTrue();
     }
@@ -100,17 +84,17 @@ class ShardCallbackTest extends ScriptedTest {
     @Test
     void serialCallbacksStaySerialAcrossSessions() {
         Member first = joinSet("w", SERIAL, listener, 10, 0);
-        defersNextTask = true;
+        executor.deferNextTask();
         first.grants().reject(FailureCode.SESSION_NOT_FOUND);
         joinSet("w", SERIAL, listener, 20, 1);
-        runDeferredTask();
+        executor.runDeferredTask();
         assertThat(calls).containsExactly("acquired 0", "released 0 SESSION_ENDED", "acquired 1");
     }
 
     @Test
     void otherWorkerOfTheSameClientDoesNotWait() {
         Member first = joinSet("w", PARALLEL, listener, 10, 0);
-        defersNextTask = true;
+        executor.deferNextTask();
         first.grants().reject(FailureCode.SESSION_NOT_FOUND);
         Member second = joinSet("other", PARALLEL, new RecordingListener(), 20, 0);
         assertThat(second.membership().isOwner(0)).isTrue();
@@ -119,13 +103,13 @@ class ShardCallbackTest extends ScriptedTest {
     @Test
     void everyCloseWaitsForTheCallbacksOfAnEndedSession() {
         Member member = joinSet("w", SERIAL, listener, 10, 0);
-        defersNextTask = true;
+        executor.deferNextTask();
         member.grants().reject(FailureCode.SESSION_NOT_FOUND);
         List<CompletableFuture<Void>> closes =
                 List.of(member.membership().leaveAsync(), member.session().closeAsync(), worker.closeAsync());
         loop.advanceMillis(29_000);
         assertThat(closes).noneMatch(CompletableFuture::isDone);
-        runDeferredTask();
+        executor.runDeferredTask();
         assertThat(closes).allSatisfy(close -> assertThat(close).isCompleted());
     }
 
@@ -140,12 +124,12 @@ class ShardCallbackTest extends ScriptedTest {
         };
         joinSet("w", SERIAL, slowListener, 10, 0, 1, 2);
         calls.clear();
-        defersNextTask = true;
+        executor.deferNextTask();
         CompletableFuture<Void> closed = worker.closeAsync();
         loop.runDueTasks();
         assertThat(getError(worker.getNamespace("default").openSessionAsync(Duration.ofSeconds(9))))
                 .hasMessage("the client is closed");
-        runDeferredTask();
+        executor.runDeferredTask();
         assertThat(calls).hasSize(3).containsOnly("RESIGNED after 0 writes");
         a.takeCommand(CLOSE_SESSION).respondWithRevision(11);
         assertThat(closed).isCompleted();
@@ -154,7 +138,7 @@ class ShardCallbackTest extends ScriptedTest {
     @Test
     void hungCallbackDelaysOnlyItsShardAndOnlyUntilTheReleaseTimeout() {
         Member member = joinSet("w", PARALLEL, listener, 10, 0, 1);
-        defersNextTask = true;
+        executor.deferNextTask();
         member.grants().respond(createGrant("s/0", 10, true));
         member.grants().respond(createGrant("s/1", 10, true));
         assertThat(takeResignations()).containsExactly("s/1");
@@ -168,7 +152,7 @@ class ShardCallbackTest extends ScriptedTest {
         loop.advanceMillis(1000);
         assertThat(takeResignations()).containsExactly("s/0");
         calls.clear();
-        runDeferredTask();
+        executor.runDeferredTask();
         member.grants().respond(createGrant("s/0", 30, false));
         assertThat(calls).containsExactly("released 0 RELEASE_REQUESTED", "acquired 0");
     }
@@ -176,7 +160,7 @@ class ShardCallbackTest extends ScriptedTest {
     @Test
     void grantsBehindAHungSerialCallbackAreGivenUp() {
         Member member = joinSet("w", SERIAL.withReleaseTimeout(Duration.ofSeconds(2)), listener, 10, 0);
-        defersNextTask = true;
+        executor.deferNextTask();
         member.grants().respond(createGrant("s/0", 10, true));
         member.grants().respond(createGrant("s/1", 11, false));
         loop.advanceMillis(2000);
@@ -184,17 +168,17 @@ class ShardCallbackTest extends ScriptedTest {
         member.grants().respond(createGrant("s/2", 12, false));
         loop.advanceMillis(1000);
         assertThat(takeResignations()).containsExactly("s/1", "s/2");
-        runDeferredTask();
+        executor.runDeferredTask();
         assertThat(calls).containsExactly("acquired 0", "released 0 RELEASE_REQUESTED");
     }
 
     @Test
     void queuedHandoffBecomesALossAtTheDeadline() {
         Member member = joinSet("w", PARALLEL, listener, 10, 0);
-        defersNextTask = true;
+        executor.deferNextTask();
         member.grants().respond(createGrant("s/0", 10, true));
         loop.pauseMillis(9000);
-        runDeferredTask();
+        executor.runDeferredTask();
         assertThat(calls).containsExactly("acquired 0", "released 0 DEADLINE_PASSED");
         a.takeCommand(RESIGN);
     }

@@ -141,6 +141,11 @@ final class DefaultLeadership implements Leadership {
         reportLoss();
     }
 
+    /** Requires that the leadership has been lost. */
+    LossReason getLossReason() {
+        return getLoss().reason();
+    }
+
     private boolean recordLoss(LossReason reason) {
         return loss.get() == null
                 && loss.compareAndSet(

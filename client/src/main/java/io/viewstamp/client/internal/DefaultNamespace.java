@@ -13,6 +13,11 @@ import io.viewstamp.client.Operation;
 import io.viewstamp.client.Page;
 import io.viewstamp.client.PrefixCache;
 import io.viewstamp.client.Session;
+import io.viewstamp.client.SessionOverview;
+import io.viewstamp.client.ShardOwners;
+import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetOverview;
+import io.viewstamp.client.ShardSetStatus;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.Subscription;
 import io.viewstamp.client.Transaction;
@@ -33,6 +38,7 @@ import io.viewstamp.protocol.GetLeaderRequest;
 import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.ObserveShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
@@ -216,6 +222,11 @@ final class DefaultNamespace implements Namespace {
     }
 
     @Override
+    public CompletableFuture<List<SessionOverview>> listSessionsAsync() {
+        return SessionListing.listSessions(raw);
+    }
+
+    @Override
     public CompletableFuture<Long> revokeSessionAsync(long sessionId) {
         return write(
                 Command.newBuilder().setRevokeSession(SessionRef.newBuilder().setSessionId(sessionId)),
@@ -246,6 +257,37 @@ final class DefaultNamespace implements Namespace {
                 }
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<List<ShardSetOverview>> listShardSetsAsync() {
+        Empty request = Empty.getDefaultInstance();
+        return raw.read(
+                Request.newBuilder().setListShardSets(request),
+                request,
+                response -> response.getListShardSets().getShardSetsList().stream()
+                        .map(ShardSetDecoder::toOverview)
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<ShardSetStatus> getShardSetStatusAsync(String shardSet) {
+        return getShardSetAsync(shardSet).thenApply(ShardSetDecoder::toStatus);
+    }
+
+    @Override
+    public CompletableFuture<Subscription> observeShardSetAsync(String shardSet, StreamListener<ShardOwners> listener) {
+        ObserveShardSetRequest request =
+                ObserveShardSetRequest.newBuilder().setShardSet(shardSet).build();
+        ShardOwnersStream stream = new ShardOwnersStream(raw, request, ShardOwnersTable.adaptListener(listener));
+        return stream.open(stream, request);
+    }
+
+    @Override
+    public ShardSetAdmin getShardSetAdmin(String shardSet) {
+        return new DefaultShardSetAdmin(
+                shardSet,
+                command -> write(command, response -> response.getWrite().getRevision()));
     }
 
     @Override

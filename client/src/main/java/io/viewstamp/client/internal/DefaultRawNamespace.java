@@ -60,6 +60,7 @@ final class DefaultRawNamespace implements RawNamespace {
                     GET_SESSION,
                     GET_LEADER,
                     GET_SHARD_SET,
+                    LIST_SHARD_SETS,
                     GET_NAMESPACE_INFO,
                     LIST_SESSIONS -> read(request.toBuilder(), request, response -> response);
             default -> rejectCall("request body " + request.getBodyCase() + " is not a read");

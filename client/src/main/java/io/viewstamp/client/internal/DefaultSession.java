@@ -16,7 +16,9 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.SessionInfo;
@@ -135,12 +137,9 @@ final class DefaultSession implements Session {
     @Override
     public CompletableFuture<ShardMembership> joinShardSetAsync(
             String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener) {
-        Command join = Command.newBuilder()
-                .setJoinShardSet(JoinShardSetRequest.newBuilder()
-                        .setShardSet(shardSet)
-                        .setShardCount(shardCount)
-                        .setSession(reference)
-                        .setValue(ByteString.copyFromUtf8(workerName)))
+        ShardJoins.checkListener(listener);
+        JoinShardSetRequest join = ShardJoins.createRequest(shardSet, shardCount, workerName, options)
+                .setSession(reference)
                 .build();
         DefaultShardMembership membership = new DefaultShardMembership(this, join, options, listener);
         VoidFuture joined = runWithTimeout("joining shard set '" + shardSet + "'", () -> {
@@ -269,7 +268,7 @@ final class DefaultSession implements Session {
      * command is refused, the session is given up: it would keep grants that nobody uses.
      */
     void releaseGrants(Command command, LongConsumer onRevision, Signal released) {
-        if (!isOpen()) {
+        if (hasEnded || closeSent) {
             ended.addListener(released::fire);
             return;
         }
@@ -285,12 +284,21 @@ final class DefaultSession implements Session {
                 });
     }
 
+    /** Like {@link #releaseGrants}, but sends nothing once the session is closing, which ends the grants too. */
+    void releaseGrantsUnlessClosing(Command command, LongConsumer onRevision, Signal released) {
+        if (isOpen()) {
+            releaseGrants(command, onRevision, released);
+        } else {
+            ended.addListener(released::fire);
+        }
+    }
+
     void resign(String election, long token, Signal released) {
         ResignRequest.Builder request = ResignRequest.newBuilder()
                 .setElection(election)
                 .setSession(reference)
                 .setToken(token);
-        releaseGrants(Command.newBuilder().setResign(request).build(), revision -> {}, released);
+        releaseGrantsUnlessClosing(Command.newBuilder().setResign(request).build(), revision -> {}, released);
     }
 
     void openGrantStream() {
@@ -301,9 +309,7 @@ final class DefaultSession implements Session {
                                     .setWatchGrants(
                                             WatchGrantsRequest.newBuilder().setSession(reference)),
                             Completion.of(
-                                    response -> response.getWatchGrants()
-                                            .getGrantsList()
-                                            .forEach(this::dispatchGrant),
+                                    response -> dispatchUpdate(response.getWatchGrants()),
                                     failure -> end(LossReason.SESSION_ENDED, failure)))
                     .pinToGroup(groupId);
             grantStream.start();
@@ -313,6 +319,7 @@ final class DefaultSession implements Session {
     /** Stops leading; renewals continue until the application has released its shards. */
     Signal startClose() {
         stopLeading(LossReason.RESIGNED);
+        memberships.values().forEach(DefaultShardMembership::startLeave);
         createStoppedSignal().addListener(failure -> sendClose());
         return ended;
     }
@@ -356,6 +363,16 @@ final class DefaultSession implements Session {
             candidacy.getFinished().addListener(failure -> candidacies.remove(election, candidacy));
             candidacy.startAfter(previous);
         }
+    }
+
+    private void dispatchUpdate(GrantsUpdate update) {
+        for (ReplacedMembership replaced : update.getReplacedMembershipsList()) {
+            DefaultShardMembership membership = memberships.get(replaced.getShardSet());
+            if (membership != null) {
+                membership.onReplaced(replaced.getMemberId());
+            }
+        }
+        update.getGrantsList().forEach(this::dispatchGrant);
     }
 
     private void dispatchGrant(Grant grant) {

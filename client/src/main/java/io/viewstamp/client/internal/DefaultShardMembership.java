@@ -7,12 +7,20 @@ import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.Failures;
+import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.LeaveShardSetRequest;
-import java.util.Arrays;
+import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.protocol.ShardResignReason;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * One membership in a shard set, from the join to the acknowledged leave. Each token is acted on at most once, so a
@@ -32,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DefaultShardMembership implements ShardMembership {
     private final DefaultSession session;
-    private final Command joinCommand;
+    private final JoinShardSetRequest join;
     private final String shardSet;
     private final ShardListener listener;
     private final ShardRegistry.SetId setId;
@@ -57,16 +66,29 @@ final class DefaultShardMembership implements ShardMembership {
     /** Fires when the shards of the session's earlier memberships in this set have stopped. */
     private Signal previousStopped = Signal.allOf(List.of());
 
+    /** Reports of replaced members may precede the join's result, and may concern an earlier membership. */
+    private final Set<Long> replacedMemberIds = new HashSet<>(0);
+
+    /** Null until the join's result arrives, and for a namespace at feature level 1. */
+    private @Nullable ShardMembershipInfo info;
+
+    /** Null until the set is told to grant this member nothing more; fires when it has confirmed that. */
+    private @Nullable Signal grantsStopped;
+
+    /** Grants that were given up at the release timeout, and whose callback has not returned. */
+    private int overdueCount;
+
     private boolean joinSent;
     private boolean isMember;
     private boolean leaving;
     private boolean leaveSent;
+    private volatile boolean replaced;
 
-    DefaultShardMembership(DefaultSession session, Command joinCommand, ShardOptions options, ShardListener listener) {
-        checkListener(listener);
+    DefaultShardMembership(
+            DefaultSession session, JoinShardSetRequest join, ShardOptions options, ShardListener listener) {
         this.session = session;
-        this.joinCommand = joinCommand;
-        this.shardSet = joinCommand.getJoinShardSet().getShardSet();
+        this.join = join;
+        this.shardSet = join.getShardSet();
         this.listener = listener;
         this.setId = new ShardRegistry.SetId(session.getNamespace().getChannel().getName(), shardSet);
         this.options = options;
@@ -85,8 +107,13 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     @Override
+    public boolean isReplaced() {
+        return replaced;
+    }
+
+    @Override
     public CompletableFuture<Void> leaveAsync() {
-        // The leave is queued before the losses, so that it replaces their individual resignations.
+        // The leave is queued before the losses, so that no resigned shard is granted to this member again.
         CompletableFuture<Void> future = session.getContext()
                 .runRelease(
                         "leaving shard set '" + shardSet + "'",
@@ -116,11 +143,7 @@ final class DefaultShardMembership implements ShardMembership {
     /** True if the callbacks of both memberships may act on the same state of the application. */
     @SuppressWarnings("ReferenceEquality") // Two equal listeners can be different workers.
     boolean isSameWorker(DefaultShardMembership other) {
-        return listener == other.listener
-                || joinCommand
-                        .getJoinShardSet()
-                        .getValue()
-                        .equals(other.joinCommand.getJoinShardSet().getValue());
+        return listener == other.listener || join.getValue().equals(other.join.getValue());
     }
 
     /** Returns a signal that fires once every present grant is released by the listener or has timed out. */
@@ -132,7 +155,11 @@ final class DefaultShardMembership implements ShardMembership {
 
     /** Gives up a shard on which work cannot start. */
     void declineShard(ShardHolder holder) {
-        // Delayed, because the set is likely to grant the shard to this worker again.
+        if (info != null) {
+            holder.getOwnership().lose(LossReason.RESIGNED);
+            return;
+        }
+        // At feature level 1 the set has no backoff, and is likely to grant the shard to this worker again.
         session.getContext()
                 .getCore()
                 .getLoop()
@@ -141,15 +168,23 @@ final class DefaultShardMembership implements ShardMembership {
 
     /** Ends a grant whose work has stopped, and fires {@code released} when the cluster has confirmed that. */
     void releaseShard(ShardHolder holder, Signal released) {
+        if (!leaving && !session.isOpen()) {
+            // Another thread has noticed the close before its task has run.
+            startLeave();
+        }
         holders.remove(holder.getShard(), holder);
         runningHolders.remove(holder);
-        if (leaving) {
+        ShardResignReason reason = holder.getResignReason();
+        if (leaving && grantsStopped == null) {
             left.addListener(released::fire);
-            sendLeaveIfStopped();
         } else {
-            FencingToken token = holder.getOwnership().getFencingToken();
-            session.resign(token.election(), token.token(), released);
+            resignShard(holder.getOwnership().getFencingToken(), reason, released);
         }
+        if (reason == ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT) {
+            overdueCount++;
+            Signal.allOf(List.of(released, holder.getFinished())).addListener(failure -> onOverdueCallbackReturned());
+        }
+        continueLeave();
     }
 
     boolean isLeaving() {
@@ -178,39 +213,48 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     Signal startLeave() {
-        leaving = true;
-        loseShards(LossReason.RESIGNED);
-        sendLeaveIfStopped();
+        leaveWithReason(LossReason.RESIGNED);
         return left;
+    }
+
+    void onReplaced(long memberId) {
+        replacedMemberIds.add(memberId);
+        leaveIfReplaced();
     }
 
     void onGrant(int shard, Grant grant) {
         long token = grant.getToken();
         long highestToken = highestTokens.getOrDefault(shard, tokenFloor);
         if (!joinSent
-                || leaving
+                || leaveSent
+                || left.hasFired()
                 || token <= tokenFloor
                 || token < highestToken
-                || shard >= joinCommand.getJoinShardSet().getShardCount()) {
+                || (shard >= join.getShardCount() && !join.getAcceptsResize())) {
             return;
         }
         ShardHolder holder = holders.get(shard);
-        DefaultLeadership ownership = holder == null ? null : holder.getOwnership();
         if (token > highestToken) {
             highestTokens.put(shard, token);
             undeliveredTokens.put(shard, token);
         }
-        if (ownership != null && (grant.getReleaseRequested() || ownership.getToken() != token)) {
-            ownership.lose(LossReason.RELEASE_REQUESTED);
+        if (holder != null
+                && (grant.getReleaseRequested() || holder.getOwnership().getToken() != token)) {
+            holder.getOwnership().lose(LossReason.RELEASE_REQUESTED);
         }
         if (grant.getReleaseRequested() && undeliveredTokens.remove(shard) != null) {
-            session.resign(grant.getElection(), token, new Signal());
+            resignShard(
+                    new FencingToken(grant.getElection(), token),
+                    ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED,
+                    new Signal());
         }
         deliverGrants();
     }
 
     void deliverGrants() {
-        while (!undeliveredTokens.isEmpty() && !leaving && session.canLead()) {
+        // Only the join's result shows whether the node has understood the options.
+        boolean isAccepted = isMember || !ShardJoins.hasBindingOptions(join);
+        while (isAccepted && !undeliveredTokens.isEmpty() && !leaving && session.canLead()) {
             Map.Entry<Integer, Long> grant = Objects.requireNonNull(undeliveredTokens.pollFirstEntry());
             ShardHolder holder = new ShardHolder(this, grant.getKey(), grant.getValue());
             holders.put(grant.getKey(), holder);
@@ -230,35 +274,121 @@ final class DefaultShardMembership implements ShardMembership {
         }
         joinSent = true;
         session.openGrantStream();
+        long incarnation = getIncarnations().getOrDefault(getInstanceId(), 0L);
+        if (incarnation == 0) {
+            // This join may take effect although it is never answered, so no later one counts as the first.
+            setIncarnation(session.getReference().getGeneration());
+        }
         session.executeUntilAnswered(
-                joinCommand,
-                result -> {
-                    isMember = true;
-                    joined.fire(null);
-                    sendLeaveIfStopped();
-                },
-                this::reject);
+                Command.newBuilder()
+                        .setJoinShardSet(join.toBuilder().setIncarnation(incarnation))
+                        .build(),
+                this::onJoinResult,
+                failure -> {
+                    if (failure.getCode() == FailureCode.ALREADY_EXISTS
+                            && failure.getMessage().startsWith("instance_id=")) {
+                        reportReplacement();
+                        joined.fire(null);
+                    }
+                    reject(failure);
+                });
     }
 
-    private void sendLeaveIfStopped() {
-        if (leaving && isMember && !leaveSent && runningHolders.isEmpty()) {
-            leaveSent = true;
-            LeaveShardSetRequest.Builder request =
-                    LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
-            session.releaseGrants(
-                    Command.newBuilder().setLeaveShardSet(request).build(), revision -> tokenFloor = revision, left);
+    private void onJoinResult(CommandResult result) {
+        isMember = true;
+        if (result.hasMembership()) {
+            info = result.getMembership();
+            setIncarnation(info.getIncarnation());
+            leaveIfReplaced();
+        } else if (ShardJoins.hasBindingOptions(join)) {
+            leaving = true;
+            joined.fire(Failures.create(
+                    FailureCode.FAILED_PRECONDITION,
+                    "an instance id, a weight and a maximum of shards need feature level 2: upgrade all nodes"));
+        }
+        deliverGrants();
+        joined.fire(null);
+        continueLeave();
+    }
+
+    private ShardRegistry.InstanceId getInstanceId() {
+        return new ShardRegistry.InstanceId(setId, join.getInstanceId());
+    }
+
+    private Map<ShardRegistry.InstanceId, Long> getIncarnations() {
+        return session.getContext().getShardRegistry().incarnations;
+    }
+
+    private void setIncarnation(long incarnation) {
+        if (!join.getInstanceId().isEmpty()) {
+            getIncarnations().put(getInstanceId(), incarnation);
         }
     }
 
-    /** Both forms of onReleased have a default, so the compiler cannot require one. */
-    private static void checkListener(ShardListener listener) {
-        if (Arrays.stream(listener.getClass().getMethods())
-                        .filter(method -> method.getName().equals("onReleased")
-                                && method.getDeclaringClass() == ShardListener.class)
-                        .count()
-                == 2) {
-            throw new IllegalArgumentException(
-                    "listener=" + listener.getClass().getName() + " implements neither onReleased method");
+    private void leaveIfReplaced() {
+        if (info != null && replacedMemberIds.contains(info.getMemberId()) && !leaving && session.isOpen()) {
+            reportReplacement();
+            grantsStopped = Signal.allOf(List.of());
+            leaveWithReason(LossReason.RELEASE_REQUESTED);
+        }
+    }
+
+    private void reportReplacement() {
+        replaced = true;
+        LoggerFactory.getLogger(DefaultShardMembership.class)
+                .info(
+                        "a newer process has taken over instance id '{}' in shard set '{}'",
+                        join.getInstanceId(),
+                        shardSet);
+        Signal.allOf(List.of(left, createStoppedSignal()))
+                .addListener(
+                        failure -> session.getContext().createSerialExecutor().execute(listener::onReplaced));
+    }
+
+    private void resignShard(FencingToken token, ShardResignReason reason, Signal released) {
+        ResignRequest.Builder request = ResignRequest.newBuilder()
+                .setElection(token.election())
+                .setSession(session.getReference())
+                .setToken(token.token())
+                .setReason(reason);
+        session.releaseGrants(Command.newBuilder().setResign(request).build(), revision -> {}, released);
+    }
+
+    private void onOverdueCallbackReturned() {
+        if (--overdueCount == 0 && info != null && !leaving) {
+            ClearStuckMemberRequest.Builder request =
+                    ClearStuckMemberRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
+            // A refusal leaves the member without new shards, which is safe and visible in the set's status.
+            session.executeUntilAnswered(
+                    Command.newBuilder().setClearStuckMember(request).build(), result -> {}, failure -> {});
+        }
+    }
+
+    private void leaveWithReason(LossReason reason) {
+        leaving = true;
+        continueLeave();
+        loseShards(reason);
+    }
+
+    /** Stops new grants while shards are being released, and leaves afterwards, unless a close will do that. */
+    private void continueLeave() {
+        if (!leaving || !isMember || leaveSent) {
+            return;
+        }
+        LeaveShardSetRequest.Builder request =
+                LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
+        if (runningHolders.isEmpty()) {
+            leaveSent = true;
+            // A repeated start_leaving_shard_set must not follow the leave, where it could end a later membership.
+            Signal.allOf(grantsStopped == null ? List.of() : List.of(grantsStopped))
+                    .addListener(failure -> session.releaseGrantsUnlessClosing(
+                            Command.newBuilder().setLeaveShardSet(request).build(),
+                            revision -> tokenFloor = revision,
+                            left));
+        } else if (grantsStopped == null && info != null) {
+            grantsStopped = new Signal();
+            session.releaseGrants(
+                    Command.newBuilder().setStartLeavingShardSet(request).build(), revision -> {}, grantsStopped);
         }
     }
 }

@@ -1,12 +1,20 @@
 package io.viewstamp.client.internal;
 
+import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED;
+import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_DEADLINE_PASSED;
+import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_DECLINED;
+import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
+import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED;
+
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.core.Alarm;
 import io.viewstamp.client.core.Durations;
 import io.viewstamp.client.internal.ShardRegistry.ListenerState;
+import io.viewstamp.protocol.ShardResignReason;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -14,13 +22,6 @@ import org.slf4j.LoggerFactory;
  * of that shard, and {@code onReleased} under the release timeout. Confined to the loop, except where stated.
  */
 final class ShardHolder implements DefaultLeadership.Holder {
-    /** How the listener handled the grant. */
-    enum Outcome {
-        RELEASED,
-        ACQUIRE_FAILED,
-        RELEASE_TIMED_OUT
-    }
-
     private enum Phase {
         AWAITING_PREDECESSORS,
         QUEUED,
@@ -45,14 +46,15 @@ final class ShardHolder implements DefaultLeadership.Holder {
     /** Fires when the last callback has returned or the release timeout has elapsed. */
     private final Signal stopped = new Signal();
 
+    private final Signal finished = new Signal();
+
     /** {@link Durations#NEVER} while no callback of this grant runs. */
     private volatile long callbackStartNanos = Durations.NEVER;
 
-    private Outcome outcome = Outcome.RELEASED;
-    private long lossNanos;
+    /** Null unless the acquisition has failed or the release has timed out. */
+    private @Nullable ShardResignReason fault;
 
-    /** True once no callback of this grant runs or will run. */
-    private boolean isFinished;
+    private long lossNanos;
 
     ShardHolder(DefaultShardMembership membership, int shard, long token) {
         this.membership = membership;
@@ -95,8 +97,21 @@ final class ShardHolder implements DefaultLeadership.Holder {
         return stopped;
     }
 
-    Outcome getOutcome() {
-        return outcome;
+    /** Fires when no callback of this grant runs or will run. */
+    Signal getFinished() {
+        return finished;
+    }
+
+    ShardResignReason getResignReason() {
+        if (fault != null) {
+            return fault;
+        }
+        if (ownership.getLossReason() == LossReason.DEADLINE_PASSED) {
+            return SHARD_RESIGN_REASON_DEADLINE_PASSED;
+        }
+        return ownership.getLossReason() == LossReason.RESIGNED && !membership.isLeaving()
+                ? SHARD_RESIGN_REASON_DECLINED
+                : SHARD_RESIGN_REASON_UNSPECIFIED;
     }
 
     /** Callable from any thread. */
@@ -112,7 +127,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
         predecessors.forEach(predecessor -> predecessor.ownership.lose(LossReason.DEADLINE_PASSED));
         Signal.allOf(predecessors.stream().map(ShardHolder::getStopped).toList())
                 .addListener(failure -> {
-                    boolean isBlocked = predecessors.stream().anyMatch(predecessor -> !predecessor.isFinished)
+                    boolean isBlocked = predecessors.stream().anyMatch(predecessor -> !predecessor.finished.hasFired())
                             || (isSerial && listenerState.overdueSerialCount > 0);
                     if (isBlocked) {
                         failAcquisition();
@@ -143,13 +158,13 @@ final class ShardHolder implements DefaultLeadership.Holder {
 
     @Override
     public void onWorkStopped() {
-        if (!isFinished) {
-            isFinished = true;
+        if (!finished.hasFired()) {
             releaseAlarm.cancel();
             context.getShardRegistry().removeHolder(this);
-            if (outcome == Outcome.RELEASE_TIMED_OUT && isSerial) {
+            if (fault == SHARD_RESIGN_REASON_RELEASE_TIMED_OUT && isSerial) {
                 listenerState.overdueSerialCount--;
             }
+            finished.fire(null);
         }
     }
 
@@ -186,8 +201,8 @@ final class ShardHolder implements DefaultLeadership.Holder {
     }
 
     private void failAcquisition() {
-        if (ownership.isLeader() && outcome == Outcome.RELEASED) {
-            outcome = Outcome.ACQUIRE_FAILED;
+        if (ownership.isLeader() && fault == null) {
+            fault = SHARD_RESIGN_REASON_ACQUIRE_FAILED;
             membership.declineShard(this);
         }
     }
@@ -208,7 +223,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
                         "giving up {}, which the listener has not released within releaseTimeout={}",
                         ownership,
                         membership.getOptions().getReleaseTimeout());
-        outcome = Outcome.RELEASE_TIMED_OUT;
+        fault = SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
         if (isSerial && listenerState.overdueSerialCount++ == 0) {
             List.copyOf(listenerState.holders).stream()
                     .filter(holder -> holder.isSerial && holder.phase.get() == Phase.QUEUED)

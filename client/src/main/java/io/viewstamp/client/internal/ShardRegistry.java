@@ -12,13 +12,15 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * The shard grants of one client whose last callback has not returned. They outlive their memberships and sessions, so
- * this is where a new grant finds the callbacks that it must wait for. Confined to the loop.
+ * What one client's shard memberships leave to later ones, also of other sessions: the grants whose last callback has
+ * not returned, and the incarnations of instance ids. Confined to the loop.
  */
 final class ShardRegistry {
     record SetId(String namespace, String shardSet) {}
 
     private record ShardId(SetId setId, int shard) {}
+
+    record InstanceId(SetId setId, String id) {}
 
     /** What the grants of one listener in one set share, across memberships. */
     static final class ListenerState {
@@ -39,6 +41,9 @@ final class ShardRegistry {
     private final ClientContext context;
     private final Map<ShardId, List<ShardHolder>> holdersByShard = new LinkedHashMap<>();
     private final Map<SetId, IdentityHashMap<ShardListener, ListenerState>> listenersBySet = new HashMap<>();
+
+    /** Kept for the life of the client, so that only its first join with an instance id displaces a newer process. */
+    final Map<InstanceId, Long> incarnations = new HashMap<>();
 
     ShardRegistry(ClientContext context) {
         this.context = context;

@@ -36,6 +36,10 @@ final class Signal {
         }
     }
 
+    boolean hasFired() {
+        return fired;
+    }
+
     /** Only the first call has an effect. */
     void fire(@Nullable Failure cause) {
         if (!fired) {
