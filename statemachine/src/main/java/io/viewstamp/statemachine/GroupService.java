@@ -58,4 +58,7 @@ public interface GroupService {
 
     /** Returns the heap that superseded versions and events use. */
     long getHistoryBytes();
+
+    /** Returns the revisions that the readers of this replica still need. */
+    HistoryPins getHistoryPins();
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * its result is the current record, or what the key's next change replaced.
  */
 final class History {
-    private static final int CHANGE_OVERHEAD_BYTES = 64;
+    static final int CHANGE_OVERHEAD_BYTES = 64;
     private static final long RESULT_IS_TOMBSTONE = -1;
 
     /** All lower values mean the same, and carry a hash of the key; see {@link #tagCurrentResult}. */

@@ -4,8 +4,8 @@ package io.viewstamp.statemachine;
  * The bounds of a namespace's memory. Replicas with different options cannot diverge: the primary logs each
  * compaction, and logs the last three values when it activates the namespace.
  *
- * @param maxHistoryBytes the heap that superseded versions and events may use before the oldest are compacted;
- *     history older than a sixtieth of the maximum age is kept only within a sixteenth of this
+ * @param maxHistoryBytes the heap that superseded versions and events may use before the oldest are compacted,
+ *     unless a reader has pinned them
  * @param maxHistoryAgeMillis how long a superseded version stays readable
  * @param maxClientCount the size of the client table; the least recently active client is evicted
  * @param maxCachedResultBytes the size of all results that the client table keeps for retries
@@ -30,6 +30,16 @@ public record NamespaceOptions(
     /** Returns the history that a namespace may keep regardless of its age within the maximum, and of its node's memory. */
     public long getMinHistoryBytes() {
         return maxHistoryBytes / 16;
+    }
+
+    /** Returns the age up to which history is recent: a watch that fails over resumes within it. */
+    long getRecentHistoryMillis() {
+        return maxHistoryAgeMillis / 60;
+    }
+
+    /** Returns how long the history is kept for a reader that makes no progress. */
+    long getPinTimeoutMillis() {
+        return maxHistoryAgeMillis / 10;
     }
 
     private static void checkPositive(String name, long value) {

@@ -19,6 +19,7 @@ public final class NamespaceService implements GroupService {
     private final ServiceContext context;
     private final NamespaceOptions options;
     private final NamespaceState state;
+    private final HistoryPins pins;
     private @Nullable Primary primary;
 
     /** Null until the first read. */
@@ -28,6 +29,7 @@ public final class NamespaceService implements GroupService {
         this.context = context;
         this.options = options;
         this.state = state;
+        this.pins = new HistoryPins(context, options);
     }
 
     /** Returns an empty namespace, which serves clients after an {@code activate} command. */
@@ -63,6 +65,7 @@ public final class NamespaceService implements GroupService {
         if (reads != null) {
             reads.onApplied();
         }
+        pins.removePinsBefore(state.keys.getCompactRevision());
         if (state.effects.addedHold != null) {
             state.effects.addedHold.pollTimer(context.getNanoTime());
         }
@@ -73,7 +76,7 @@ public final class NamespaceService implements GroupService {
         if (primary != null) {
             throw new IllegalStateException("startServing was called while serving");
         }
-        primary = new Primary(context, options, state);
+        primary = new Primary(context, options, state, pins);
     }
 
     @Override
@@ -111,7 +114,7 @@ public final class NamespaceService implements GroupService {
                 requireNonNull(primary, "handle was called while not serving").handle(request, caller);
             } else {
                 if (reads == null) {
-                    reads = new Reads(context, state);
+                    reads = new Reads(context, state, pins);
                 }
                 reads.handle(request, caller);
             }
@@ -172,5 +175,10 @@ public final class NamespaceService implements GroupService {
     @Override
     public long getHistoryBytes() {
         return state.keys.history.getBytesFrom(0);
+    }
+
+    @Override
+    public HistoryPins getHistoryPins() {
+        return pins;
     }
 }

@@ -41,14 +41,14 @@ final class Primary {
 
     private long lastProbeMillis;
 
-    Primary(ServiceContext context, NamespaceOptions options, NamespaceState state) {
+    Primary(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
         this.context = context;
         this.options = options;
         this.state = state;
         this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state.sessions, clock, log);
-        this.compactor = new Compactor(state.keys, options, clock, log);
+        this.compactor = new Compactor(state.keys, pins, options, clock, log);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.lastProbeMillis = clock.getMillis();
     }
@@ -181,7 +181,7 @@ final class Primary {
             return;
         }
         upgrade.raiseLevelIfSupported();
-        compactor.tick(context.getHistoryLimitBytes());
+        compactor.tick(context.getHistoryLimits());
         sessionTimers.logClockIfDue();
         endElapsedHolds();
         // Probes bound the part of an outage that counts against sessions.

@@ -19,6 +19,7 @@ final class Reads {
 
     private final ServiceContext context;
     private final NamespaceState state;
+    private final HistoryPins pins;
     private final StreamTable streams;
 
     /**
@@ -32,10 +33,11 @@ final class Reads {
     private final Runnable confirmationAction = this::answerOldestRequest;
     private long lastProbeNanos;
 
-    Reads(ServiceContext context, NamespaceState state) {
+    Reads(ServiceContext context, NamespaceState state, HistoryPins pins) {
         this.context = context;
         this.state = state;
-        this.streams = new StreamTable(context, state);
+        this.pins = pins;
+        this.streams = new StreamTable(context, state, pins);
         this.scanSlicer = new TimeSlicer<>(context, scans, this::answerRead);
         this.lastProbeNanos = context.getNanoTime();
     }
@@ -125,7 +127,11 @@ final class Reads {
         }
         long revision = state.keys.getRevision();
         return switch (request.getBodyCase()) {
-            case RANGE -> response.setRange(new Transaction(state).readRange(request.getRange()));
+            case RANGE -> {
+                response.setRange(new Transaction(state).readRange(request.getRange()));
+                pins.onPageRead(request.getRange(), response.getRange());
+                yield response;
+            }
             case READ_TXN -> response.setReadTxn(new Transaction(state).execute(request.getReadTxn()));
             case GET_LEADER ->
                 response.setLeader(

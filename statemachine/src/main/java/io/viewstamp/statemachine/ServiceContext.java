@@ -43,9 +43,8 @@ public interface ServiceContext {
     /** Returns the node's latest route to this group, for redirects. */
     Route getRoute();
 
-    /** Returns how much history the node has memory for at present, in this group. */
-    default long getHistoryLimitBytes() {
-        return Long.MAX_VALUE;
+    default HistoryLimits getHistoryLimits() {
+        return HistoryLimits.UNLIMITED;
     }
 
     /** Returns the lowest {@link FeatureLevel} among the nodes of the group's members and learners. */

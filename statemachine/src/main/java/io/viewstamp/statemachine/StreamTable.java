@@ -29,9 +29,9 @@ final class StreamTable {
     private final TimeSlicer<ResponseStream> catchUpSlicer;
     private int streamCount;
 
-    StreamTable(ServiceContext context, NamespaceState state) {
+    StreamTable(ServiceContext context, NamespaceState state, HistoryPins pins) {
         this.state = state;
-        this.watches = new Watches(context, state);
+        this.watches = new Watches(context, state, pins);
         this.electionStreams = new ElectionStreams(state);
         this.catchUpSlicer = new TimeSlicer<>(context, catchUpQueue, this::runCatchUpStep);
     }

@@ -32,6 +32,12 @@ final class Watches {
 
     private static final int MAX_SILENT_PROGRESS_ROUNDS = 4;
 
+    /** A client suspends a watch by cancelling it, but only once it has a backlog. */
+    private static final int MIN_BACKLOG_BYTES = 32 * 1024;
+
+    /** Owns the pin of a watch that may be opened again. */
+    private record SuspendedWatch(Caller caller, WatchRequest parameters) {}
+
     private static final class Group {
         /** The request without its start revision. */
         final WatchRequest parameters;
@@ -78,6 +84,7 @@ final class Watches {
     private final ServiceContext context;
     private final NamespaceState state;
     private final KeyStore keys;
+    private final HistoryPins pins;
     private final Map<WatchRequest, Group> groups = new LinkedHashMap<>();
     private final RangeIndex<Group> groupIndex = new RangeIndex<>();
     private final List<Group> unflushedGroups = new ArrayList<>();
@@ -85,9 +92,10 @@ final class Watches {
     /** The watches that may join another's catch-up step. One that was unwritable is absent until it is scheduled again. */
     private final Set<Watch> laggingWatches = new LinkedHashSet<>();
 
-    Watches(ServiceContext context, NamespaceState state) {
+    Watches(ServiceContext context, NamespaceState state, HistoryPins pins) {
         this.context = context;
         this.state = state;
+        this.pins = pins;
         this.keys = state.keys;
     }
 
@@ -148,6 +156,7 @@ final class Watches {
         long middleRevision = keys.getCompactRevision() + (keys.getRevision() - keys.getCompactRevision()) / 2;
         for (Group group : groups.values()) {
             for (Watch watch : group.watches) {
+                watch.recentlySentBytes /= 2;
                 boolean isDue =
                         ++watch.silentRoundCount > MAX_SILENT_PROGRESS_ROUNDS || watch.nextRevision <= middleRevision;
                 if (isDue && watch.nextRevision <= keys.getRevision()) {
@@ -239,6 +248,9 @@ final class Watches {
         /** Every matching event below this revision has been sent; unless behind, also up to the current one. */
         private long nextRevision;
 
+        /** Halved about once a second. */
+        private long recentlySentBytes;
+
         private int silentRoundCount;
         private boolean isProgressRequested;
 
@@ -257,6 +269,7 @@ final class Watches {
             group = groups.computeIfAbsent(
                     request.toBuilder().clearStartRevision().build(), Watches.this::createGroup);
             group.watches.add(this);
+            pins.releasePin(new SuspendedWatch(caller, group.parameters));
             updateLag();
             sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
         }
@@ -264,15 +277,24 @@ final class Watches {
         @Override
         void stop() {
             laggingWatches.remove(this);
-            if (group != null && group.watches.remove(this) && group.watches.isEmpty()) {
+            if (group == null) {
+                return;
+            }
+            pins.releasePin(this);
+            if (isBehind || recentlySentBytes >= MIN_BACKLOG_BYTES) {
+                pins.addPin(new SuspendedWatch(caller, group.parameters), nextRevision);
+            }
+            if (group.watches.remove(this) && group.watches.isEmpty()) {
                 removeGroup(group);
             }
         }
 
         private void updateLag() {
             isBehind = nextRevision <= keys.getRevision();
+            pins.releasePin(this);
             if (isBehind) {
                 laggingWatches.add(this);
+                pins.addPin(this, nextRevision);
             }
         }
 
@@ -289,6 +311,7 @@ final class Watches {
             long firstRevision = getRevision(response.getEvents(0));
             if (!checkReady()) {
                 nextRevision = Math.max(nextRevision, firstRevision);
+                pins.addPin(this, nextRevision);
             } else if (firstRevision >= nextRevision) {
                 sendResponse(response);
             } else {
@@ -320,6 +343,7 @@ final class Watches {
                 sendResponse(WatchResponse.newBuilder(), Math.max(nextRevision - 1, keys.getRevision()));
             } else {
                 nextRevision = Math.max(nextRevision, keys.getRevision() + 1);
+                pins.addPin(this, nextRevision);
             }
         }
 
@@ -375,6 +399,7 @@ final class Watches {
         private void sendResponse(WatchResponse response) {
             nextRevision = response.getCompleteRevision() + 1;
             silentRoundCount = 0;
+            recentlySentBytes += response.getSerializedSize();
             send(Response.newBuilder().setWatch(response));
         }
     }

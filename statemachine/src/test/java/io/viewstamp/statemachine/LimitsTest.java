@@ -120,6 +120,7 @@ class LimitsTest {
     @Test
     void historyIsBoundedByBytesAndAge() throws IOException {
         TestGroup group = TestGroup.createActive(new NamespaceOptions(160_000, 120_000, 10, 10_000, 10_000), 0);
+        group.historyLimits = new HistoryLimits(10_000, Long.MAX_VALUE, Long.MAX_VALUE);
         for (int index = 0; index < 1000; index++) {
             group.execute(put("k", "v".repeat(1000)));
         }

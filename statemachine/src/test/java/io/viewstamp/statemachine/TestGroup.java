@@ -39,6 +39,7 @@ final class TestGroup implements ServiceContext {
     long confirmationCount;
     long nowMillis = -123_456;
     boolean isLogFull;
+    HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
 
     TestGroup(NamespaceOptions options) {
         this.options = options;
@@ -97,6 +98,11 @@ final class TestGroup implements ServiceContext {
     @Override
     public Route getRoute() {
         return Route.newBuilder().setPrimary("successor").build();
+    }
+
+    @Override
+    public HistoryLimits getHistoryLimits() {
+        return historyLimits;
     }
 
     int getUncommittedCount() {

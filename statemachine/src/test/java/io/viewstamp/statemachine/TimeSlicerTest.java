@@ -45,7 +45,7 @@ class TimeSlicerTest {
 
     @Test
     void waitingScansAreRedirectedByAViewChange() {
-        group.primary.stopServing();
+        group.primary.stopReads();
         group.runDeferredActions();
         assertThat(scanner.responses.subList(1, scanner.responses.size()))
                 .map(response -> response.getFailure().getCode())

@@ -1,35 +1,75 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.NamespaceOptions;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Divides one loop's memory for history among its busy groups. Without it, the heap needed under a high write rate is
- * the number of groups times the maximum history, and as much again for logs, whose size follows that of checkpoints.
+ * Divides one loop's memory for history among its groups. History that no reader has pinned gets only a fixed budget,
+ * because it is also in checkpoints and state transfers, and because the size of a log follows that of its checkpoint.
  */
 final class HistoryBudget {
-    private final long budgetBytes;
+    /** The old history of all groups takes at most this fraction of the budget, or each group's minimum. */
+    private static final int BUDGET_TO_OLD_HISTORY_RATIO = 4;
+
+    private final long unpinnedBudgetBytes;
+    private final int loopCount;
+    private final AtomicLong nodeHistoryBytes;
     private final NamespaceOptions options;
+    private int groupCount;
     private int busyGroupCount;
-    private long limitBytes;
+    private int pinningGroupCount;
+    private long unpinnedBytes;
+    private long loopBytes;
+    private long publishedLoopBytes;
+    private HistoryLimits limits;
 
-    HistoryBudget(long budgetBytes, NamespaceOptions options) {
-        this.budgetBytes = budgetBytes;
+    /**
+     * @param nodeBudgetBytes for the unpinned history of all loops
+     * @param nodeHistoryBytes the history of all loops, to which each adds its own
+     */
+    HistoryBudget(long nodeBudgetBytes, int loopCount, AtomicLong nodeHistoryBytes, NamespaceOptions options) {
+        this.unpinnedBudgetBytes = nodeBudgetBytes / loopCount;
+        this.loopCount = loopCount;
+        this.nodeHistoryBytes = nodeHistoryBytes;
         this.options = options;
-        this.limitBytes = options.maxHistoryBytes();
+        this.limits = new HistoryLimits(options.getMinHistoryBytes(), options.maxHistoryBytes(), Long.MAX_VALUE);
     }
 
-    /** Called for each group between two calls of {@link #updateLimit}. */
+    /** Called for each group between two calls of {@link #updateLimits}. */
     void addGroup(long historyBytes) {
-        busyGroupCount += historyBytes > options.getMinHistoryBytes() ? 1 : 0;
+        groupCount++;
+        loopBytes += historyBytes;
+        busyGroupCount += historyBytes > limits.oldBytes() ? 1 : 0;
+        pinningGroupCount += historyBytes > 2 * limits.recentBytes() ? 1 : 0;
+        unpinnedBytes += Math.min(historyBytes, limits.recentBytes());
     }
 
-    void updateLimit() {
-        limitBytes = Math.clamp(
-                budgetBytes / Math.max(1, busyGroupCount), options.getMinHistoryBytes(), options.maxHistoryBytes());
+    /** @param nodeLimitBytes what the history of all loops may use at present; a loop borrows what others do not use */
+    void updateLimits(long nodeLimitBytes) {
+        long otherLoopsBytes = nodeHistoryBytes.addAndGet(loopBytes - publishedLoopBytes) - loopBytes;
+        publishedLoopBytes = loopBytes;
+        long availableBytes = Math.max(nodeLimitBytes / loopCount, nodeLimitBytes - otherLoopsBytes);
+        long budgetBytes = Math.min(unpinnedBudgetBytes, availableBytes);
+        long recentBytes = computeShare(budgetBytes, busyGroupCount);
+        long pinnedBytes = limits.recentBytes() + (availableBytes - unpinnedBytes) / Math.max(1, pinningGroupCount);
+        limits = new HistoryLimits(
+                computeShare(budgetBytes / BUDGET_TO_OLD_HISTORY_RATIO, groupCount),
+                recentBytes,
+                Math.max(recentBytes, pinnedBytes));
+        groupCount = 0;
         busyGroupCount = 0;
+        pinningGroupCount = 0;
+        unpinnedBytes = 0;
+        loopBytes = 0;
     }
 
-    long getLimitBytes() {
-        return limitBytes;
+    private long computeShare(long budgetBytes, int shareCount) {
+        return Math.clamp(
+                budgetBytes / Math.max(1, shareCount), options.getMinHistoryBytes(), options.maxHistoryBytes());
+    }
+
+    HistoryLimits getLimits() {
+        return limits;
     }
 }

@@ -3,6 +3,7 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.NamespaceService;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.storage.GroupStorage;
@@ -166,8 +167,8 @@ final class HostedState implements ServiceContext {
     }
 
     @Override
-    public long getHistoryLimitBytes() {
-        return replicaLoop.getHistoryBudget().getLimitBytes();
+    public HistoryLimits getHistoryLimits() {
+        return replicaLoop.getHistoryBudget().getLimits();
     }
 
     @Override

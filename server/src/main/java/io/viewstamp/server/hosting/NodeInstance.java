@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,9 @@ public final class NodeInstance {
                 new RouteTable(transport),
                 this::callControlPlane,
                 supervisor::onExitRequired);
+        AtomicLong nodeHistoryBytes = new AtomicLong();
         for (Loop loop : transport.getReplicaLoops()) {
-            replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context));
+            replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes));
         }
         controlDurability = new DurabilityQueue(transport.getControlLoop());
         dataPlane = new LocalDataPlane(context, runtime, replicaLoops, controlDurability);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,14 +53,16 @@ final class ReplicaLoop {
     private volatile long nextTickNanos;
     private volatile long nextWatchdogNanos;
 
-    ReplicaLoop(Loop loop, int loopCount, HostingContext context) {
+    ReplicaLoop(Loop loop, int loopCount, HostingContext context, AtomicLong nodeHistoryBytes) {
         this.loop = loop;
         this.context = context;
         this.durability = new DurabilityQueue(loop);
         this.admission = new AdmissionControl(context.options().maxOpenRequests());
         this.downloads = new DownloadScheduler(context.options().bulkBytesPerSecond());
         this.historyBudget = new HistoryBudget(
-                context.options().historyBudgetBytes() / loopCount,
+                context.options().historyBudgetBytes(),
+                loopCount,
+                nodeHistoryBytes,
                 context.options().namespace());
         scheduleWatchdog();
     }
@@ -158,7 +161,7 @@ final class ReplicaLoop {
         for (HostedGroup group : groups.values()) {
             group.tick();
         }
-        historyBudget.updateLimit();
+        historyBudget.updateLimits(context.budget().getHistoryLimitBytes());
         startNextLoader();
         if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
             groups.values().forEach(HostedGroup::keepMembersConnected);

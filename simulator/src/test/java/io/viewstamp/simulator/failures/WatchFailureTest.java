@@ -59,8 +59,10 @@ class WatchFailureTest extends ScriptedFailureTest implements WatchListener {
         ScriptedClient watcher = new ScriptedClient(cluster, "watcher");
         startWatch(watcher, 0);
 
-        watcher.process.pause(10 * Scheduler.SECOND);
+        // Longer than the pin timeout of 30 s.
+        watcher.process.pause(40 * Scheduler.SECOND);
         List<Long> revisions = writeValues(300, 10_000);
+        cluster.runForMillis(30_000);
         cluster.waitUntil("the watch ends", () -> error != null);
 
         assertThat(error).isInstanceOf(CompactedException.class);

@@ -1,0 +1,135 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The revisions that the readers of one replica still need. Pins are implicit, expire, and are not replicated. They
+ * only delay the entries of the {@link Compactor}, so a lost pin can cause a compaction error but no wrong answer.
+ */
+public final class HistoryPins {
+    /** The oldest pinned revision if there is no pin. */
+    public static final long NO_REVISION = Long.MAX_VALUE;
+
+    private static final int MAX_OWNED_PIN_COUNT = 16_384;
+    private static final long EXPIRY_GRANULARITY_MILLIS = 500;
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+    private record Pin(Object owner, long revision, long expiryMillis, long id) {}
+
+    /** Identifies the request for the next page of a listing by the bound at which it continues. */
+    private record NextPage(long revision, int boundHash) {}
+
+    private final ServiceContext context;
+    private final NamespaceOptions options;
+    private final Map<Object, Pin> pinsByOwner = new HashMap<>();
+    private final TreeSet<Pin> pinsByRevision =
+            new TreeSet<>(Comparator.comparingLong(Pin::revision).thenComparingLong(Pin::id));
+
+    /** The pins that only expire: by rounded expiry time, the oldest revision. */
+    private final TreeMap<Long, Long> unownedPins = new TreeMap<>();
+
+    private long nextPinId;
+
+    HistoryPins(ServiceContext context, NamespaceOptions options) {
+        this.context = context;
+        this.options = options;
+    }
+
+    /** Returns the oldest revision that a local reader or another member needs, or {@link #NO_REVISION}. */
+    public long getOldestPinnedRevision() {
+        if (pinsByRevision.isEmpty() && unownedPins.isEmpty()) {
+            return NO_REVISION;
+        }
+        removeExpiredPins();
+        long revision =
+                pinsByRevision.isEmpty() ? NO_REVISION : pinsByRevision.first().revision();
+        for (long unownedRevision : unownedPins.values()) {
+            revision = Math.min(revision, unownedRevision);
+        }
+        return revision;
+    }
+
+    /** Replaces what member {@code node} last reported as its {@link #getOldestPinnedRevision}. */
+    public void setMemberPin(String node, long revision, long timeoutMillis) {
+        Pin replaced = pinsByOwner.remove(node);
+        if (replaced != null) {
+            pinsByRevision.remove(replaced);
+        }
+        if (revision != NO_REVISION) {
+            addPin(node, revision, timeoutMillis);
+        }
+    }
+
+    /** Moves the pin of a listing in key order from the page that was just read to the next, if there is one. */
+    void onPageRead(RangeRequest request, RangeResponse page) {
+        if (request.getRevision() != 0) {
+            ByteString bound = request.getDescending() ? request.getRangeEnd() : request.getKey();
+            releasePin(new NextPage(request.getRevision(), bound.hashCode()));
+        }
+        if (page.getMore() && request.getSortTarget() == RangeRequest.SortTarget.KEY) {
+            long revision = request.getRevision() == 0 ? page.getRevision() : request.getRevision();
+            ByteString lastKey = page.getKeyValues(page.getKeyValuesCount() - 1).getKey();
+            ByteString bound = request.getDescending() ? lastKey : lastKey.concat(ZERO_BYTE);
+            addPin(new NextPage(revision, bound.hashCode()), revision);
+        }
+    }
+
+    /** Pins {@code revision} for {@link NamespaceOptions#getPinTimeoutMillis}, or until {@link #releasePin}. */
+    void addPin(Object owner, long revision) {
+        addPin(owner, revision, options.getPinTimeoutMillis());
+    }
+
+    private void addPin(Object owner, long revision, long timeoutMillis) {
+        removeExpiredPins();
+        // Two readers may have equal owners, and the release by one must not affect the other.
+        if (pinsByOwner.size() >= MAX_OWNED_PIN_COUNT || pinsByOwner.containsKey(owner)) {
+            addUnownedPin(revision, timeoutMillis);
+            return;
+        }
+        Pin pin = new Pin(owner, revision, getNowMillis() + timeoutMillis, nextPinId++);
+        pinsByOwner.put(owner, pin);
+        pinsByRevision.add(pin);
+    }
+
+    /** Ends a pin after a delay, in which the reader may retry its last request or watch from the listed revision. */
+    void releasePin(Object owner) {
+        Pin pin = pinsByOwner.remove(owner);
+        if (pin != null) {
+            pinsByRevision.remove(pin);
+            addUnownedPin(pin.revision(), options.getRecentHistoryMillis());
+        }
+    }
+
+    void addUnownedPin(long revision, long timeoutMillis) {
+        long expiryMillis =
+                Math.ceilDiv(getNowMillis() + timeoutMillis, EXPIRY_GRANULARITY_MILLIS) * EXPIRY_GRANULARITY_MILLIS;
+        unownedPins.merge(expiryMillis, revision, Math::min);
+    }
+
+    /** Removes the pins whose readers will fail anyway, so that they do not keep the history at its limit. */
+    void removePinsBefore(long compactRevision) {
+        while (!pinsByRevision.isEmpty() && pinsByRevision.first().revision() < compactRevision) {
+            pinsByOwner.remove(pinsByRevision.removeFirst().owner());
+        }
+    }
+
+    private void removeExpiredPins() {
+        long nowMillis = getNowMillis();
+        while (!pinsByRevision.isEmpty() && pinsByRevision.first().expiryMillis() <= nowMillis) {
+            pinsByOwner.remove(pinsByRevision.removeFirst().owner());
+        }
+        unownedPins.headMap(nowMillis, true).clear();
+    }
+
+    private long getNowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(context.getNanoTime());
+    }
+}
