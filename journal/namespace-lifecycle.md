@@ -45,5 +45,7 @@ is chosen by its log position, as in a view change, and not by its revision.
 | Restore without a seal | The wall clock, and above the backed-up revision | After 60 s, the longest TTL of a candidate |
 | Forced recovery | The wall clock, and at least 1,000,000 above the survivor's revision | After 60 s, unless the survivor is sealed |
 
+[locks-across-replacement.md](locks-across-replacement.md) later changed the first two rows.
+
 The margin covers a catalog primary whose clock is behind the one that set the old group's first revision. The lost
 revisions would otherwise be used again.

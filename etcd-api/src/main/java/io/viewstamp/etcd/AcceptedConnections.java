@@ -9,12 +9,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
-import io.viewstamp.security.Authenticator;
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.security.NodeSecurity;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,23 +25,31 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing and adding a listener have no result.
 final class AcceptedConnections extends ServerTransportFilter {
-    static final Attributes.Key<Authenticator> AUTHENTICATOR = Attributes.Key.create("viewstamp-authenticator");
+    /** This many connections beyond the budget may wait for the handshake that tells them the reason. */
+    private static final int MAX_REFUSED_CONNECTION_COUNT = 64;
 
-    private static final int MAX_CONNECTION_COUNT = 16_384;
+    private static final long REFUSAL_TIMEOUT_SECONDS = 2;
+
+    /** Leaves connections for the embedded clients of all nodes, without which no admitted client could be served. */
+    private static final double MAX_UTILIZATION = 0.9;
 
     private record Endpoints(
             @Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
-    private record SecuredChannel(Channel channel, Authenticator authenticator) {}
+    private record Admission(ClientConnection connection, boolean isAdmitted) {}
 
     private final @Nullable NodeSecurity security;
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ResourceBudget budget;
+    private final Supplier<LoopConnections> currentLoopConnections;
+    private final Semaphore refusalPermits = new Semaphore(MAX_REFUSED_CONNECTION_COUNT);
 
     /** gRPC reveals only the addresses of a connection. */
-    private final Map<Endpoints, SecuredChannel> securedChannels = new ConcurrentHashMap<>();
+    private final Map<Endpoints, Admission> admissions = new ConcurrentHashMap<>();
 
-    AcceptedConnections(@Nullable NodeSecurity security) {
-        this.security = security;
+    AcceptedConnections(EtcdOptions options, Supplier<LoopConnections> currentLoopConnections) {
+        this.security = options.security();
+        this.budget = options.connectionBudget();
+        this.currentLoopConnections = currentLoopConnections;
     }
 
     /** Returns the first handler of a listening channel. */
@@ -59,35 +69,47 @@ final class AcceptedConnections extends ServerTransportFilter {
     }
 
     private void initializeChannel(Channel channel) {
-        boolean admitted = connectionCount.incrementAndGet() <= MAX_CONNECTION_COUNT;
-        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-        if (!admitted) {
+        boolean isAdmitted = budget.getUsed() < (long) (budget.getLimit() * MAX_UTILIZATION) && budget.tryAcquire(1);
+        if (!isAdmitted && !refusalPermits.tryAcquire()) {
             channel.close();
-        } else if (security != null) {
-            Endpoints endpoints = new Endpoints(channel.localAddress(), channel.remoteAddress());
-            SecuredChannel secured = new SecuredChannel(channel, security.secureInboundHttp2(channel));
-            securedChannels.put(endpoints, secured);
-            channel.closeFuture().addListener(_ -> securedChannels.remove(endpoints, secured));
+            return;
+        }
+        channel.closeFuture().addListener(_ -> {
+            if (isAdmitted) {
+                budget.release(1);
+            } else {
+                refusalPermits.release();
+            }
+        });
+        ClientConnection connection = new ClientConnection(
+                channel, currentLoopConnections.get(), security == null ? null : security.secureInboundHttp2(channel));
+        channel.pipeline().addFirst(connection);
+        Endpoints endpoints = new Endpoints(channel.localAddress(), channel.remoteAddress());
+        Admission admission = new Admission(connection, isAdmitted);
+        admissions.put(endpoints, admission);
+        channel.closeFuture().addListener(_ -> admissions.remove(endpoints, admission));
+        if (!isAdmitted) {
+            channel.eventLoop().schedule(connection::closeChannel, REFUSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
     }
 
-    /** Adds {@link #AUTHENTICATOR} to the attributes of a TLS connection. */
+    /** Adds {@link ClientConnection#ATTRIBUTE}, unless the connection is refused or has closed. */
     @Override
     public Attributes transportReady(Attributes attributes) {
-        SecuredChannel secured = securedChannels.get(new Endpoints(
+        Admission admission = admissions.get(new Endpoints(
                 attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
-        if (secured == null || !secured.channel.eventLoop().inEventLoop()) {
+        if (admission == null || !admission.connection.channel.eventLoop().inEventLoop()) {
             return attributes;
         }
-        return attributes.toBuilder()
-                .set(AUTHENTICATOR, secured.authenticator)
-                .set(
-                        Grpc.TRANSPORT_ATTR_SSL_SESSION,
-                        secured.channel
-                                .pipeline()
-                                .get(SslHandler.class)
-                                .engine()
-                                .getSession())
-                .build();
+        if (!admission.isAdmitted) {
+            admission.connection.refuseConnection(budget.describeRefusal());
+            return attributes;
+        }
+        Attributes.Builder result = attributes.toBuilder().set(ClientConnection.ATTRIBUTE, admission.connection);
+        SslHandler tls = admission.connection.channel.pipeline().get(SslHandler.class);
+        if (tls != null) {
+            result.set(Grpc.TRANSPORT_ATTR_SSL_SESSION, tls.engine().getSession());
+        }
+        return result.build();
     }
 }

@@ -1,26 +1,22 @@
 package io.viewstamp.etcd;
 
 import io.grpc.Metadata;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The server's side of one call. It receives only the messages that it requests from {@link #call}. */
+/** The server's side of one call. After the first message, it receives only those that it requests from {@link #call}. */
 abstract class CallHandler<Q, R> {
-    final ServerCall<Q, R> call;
-    final Keyspace keyspace;
+    final EtcdCall<Q, R> call;
+
     private boolean hasSentHeaders;
     private boolean isEnded;
 
-    CallHandler(ServerCall<Q, R> call, Keyspace keyspace) {
+    CallHandler(EtcdCall<Q, R> call) {
         this.call = call;
-        this.keyspace = keyspace;
     }
 
-    void onStart() {
-        call.request(1);
-    }
+    void onStart() {}
 
     abstract void onRequest(Q request);
 

@@ -1,48 +1,100 @@
 package io.viewstamp.etcd;
 
-import static java.util.Objects.requireNonNull;
-
+import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.viewstamp.etcd.BufferBudget.Priority;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes gRPC's events to a handler, which exists only once the call's namespace has been found. */
 final class CallListener<Q, R> extends ServerCall.Listener<Q> {
-    private final ServerCall<Q, R> call;
+    final EtcdCall<Q, R> call;
+    final ClientConnection connection;
     private final Consumer<Q> accessCheck;
     private @Nullable CallHandler<Q, R> handler;
+
+    /** Null until the namespace has been found. */
+    @Nullable
+    Keyspace keyspace;
+
+    /** The first request, if it has arrived before the handler. */
+    private @Nullable Q earlyRequest;
+
     private boolean hasRequest;
     private boolean isHalfClosed;
-    private boolean isCancelled;
+    private boolean isEnded;
 
-    CallListener(ServerCall<Q, R> call, Consumer<Q> accessCheck) {
+    private CallListener(EtcdCall<Q, R> call, ClientConnection connection, Consumer<Q> accessCheck) {
         this.call = call;
+        this.connection = connection;
         this.accessCheck = accessCheck;
     }
 
+    /** Registers a call and requests its first message, or throws if the budget has no room for it. */
+    static <Q, R> CallListener<Q, R> admitCall(
+            ServerCall<Q, R> call, Metadata headers, Priority priority, Consumer<Q> accessCheck) {
+        ClientConnection connection = call.getAttributes().get(ClientConnection.ATTRIBUTE);
+        if (connection == null || connection.loopConnections.isStopping()) {
+            throw EtcdErrors.SERVER_STOPPED.asRuntimeException();
+        }
+        CallListener<Q, R> listener = new CallListener<>(
+                new EtcdCall<>(call, headers, connection.loopConnections, priority), connection, accessCheck);
+        connection.calls.add(listener);
+        RequestMeter.setListener(listener::onRequestBytes);
+        call.request(1);
+        return listener;
+    }
+
     void attachHandler(CallHandler<Q, R> newHandler) {
-        if (!isCancelled) {
-            handler = newHandler;
-            boolean missedHalfClose = isHalfClosed;
-            newHandler.onStart();
-            if (missedHalfClose) {
-                onHalfClose();
-            }
+        if (isEnded) {
+            return;
+        }
+        handler = newHandler;
+        boolean missedHalfClose = isHalfClosed;
+        Q request = earlyRequest;
+        earlyRequest = null;
+        newHandler.onStart();
+        if (request != null) {
+            onMessage(request);
+        }
+        if (missedHalfClose) {
+            onHalfClose();
+        }
+    }
+
+    void failCall(Throwable error) {
+        if (handler != null) {
+            handler.failCall(error);
+        } else if (!isEnded) {
+            isEnded = true;
+            EtcdErrors.closeCall(call, error);
+        }
+    }
+
+    private void onRequestBytes(long byteCount) {
+        try {
+            call.onRequestBytes(byteCount);
+        } catch (RuntimeException e) {
+            failCall(e);
         }
     }
 
     @Override
     public void onMessage(Q request) {
-        CallHandler<Q, R> receiver = requireNonNull(handler, "only a handler requests messages");
         hasRequest = true;
+        if (handler == null) {
+            earlyRequest = isEnded ? null : request;
+            return;
+        }
+        call.onRequestComplete();
         try {
-            if (!receiver.isEnded()) {
+            if (!handler.isEnded()) {
                 accessCheck.accept(request);
-                receiver.onRequest(request);
+                handler.onRequest(request);
             }
         } catch (RuntimeException e) {
-            receiver.failCall(e);
+            failCall(e);
         }
     }
 
@@ -63,16 +115,24 @@ final class CallListener<Q, R> extends ServerCall.Listener<Q> {
 
     @Override
     public void onReady() {
-        if (handler != null && !handler.isEnded()) {
+        if (call.releaseSentResponses() && handler != null && !handler.isEnded()) {
             handler.onReady();
         }
     }
 
     @Override
     public void onCancel() {
-        isCancelled = true;
+        onComplete();
         if (handler != null) {
             handler.onCancel();
         }
+    }
+
+    @Override
+    public void onComplete() {
+        isEnded = true;
+        earlyRequest = null;
+        connection.calls.remove(this);
+        call.onStreamClosed();
     }
 }

@@ -1,6 +1,5 @@
 package io.viewstamp.etcd;
 
-import io.grpc.Context;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -9,45 +8,56 @@ import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.etcd.Authorizer.Access;
+import io.viewstamp.etcd.BufferBudget.Priority;
 import io.viewstamp.etcd.proto.Etcd;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The table of methods, and the path of every call: namespace selection, authorization, then its handler. */
 final class CallRouter extends HandlerRegistry {
     private interface HandlerFactory<Q, R> {
-        CallHandler<Q, R> createHandler(ServerCall<Q, R> call, Keyspace keyspace, Metadata headers);
+        CallHandler<Q, R> createHandler(EtcdCall<Q, R> call, Keyspace keyspace, Metadata headers);
     }
 
     private final NamespaceSelector selector;
     private final Authorizer authorizer;
-    private final Supplier<Forwarder> loopForwarder;
+
     private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
 
-    CallRouter(NamespaceSelector selector, boolean secured, Supplier<Forwarder> loopForwarder) {
+    CallRouter(NamespaceSelector selector, boolean secured) {
         this.selector = selector;
         this.authorizer = secured ? new CredentialAuthorizer() : Authorizer.ALLOW_ALL;
-        this.loopForwarder = loopForwarder;
 
         if (secured) {
             methods.put(
                     EtcdMethods.AUTHENTICATE.getFullMethodName(),
-                    ServerMethodDefinition.create(
-                            EtcdMethods.AUTHENTICATE, (call, _) -> CredentialAuthorizer.startAuthenticate(call)));
+                    ServerMethodDefinition.create(EtcdMethods.AUTHENTICATE, CallRouter::startAuthenticate));
         }
 
-        addUnary(EtcdMethods.RANGE, _ -> Access.READ, KeyCalls::readRange);
+        addMethod(
+                EtcdMethods.RANGE,
+                Priority.SHORT_CALL,
+                _ -> Access.READ,
+                (call, keyspace, _) -> new UnaryHandler<>(
+                        call,
+                        keyspace,
+                        _ -> Access.READ,
+                        (view, range) -> KeyCalls.readRange(view, range, call::reserveResponse)));
         addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
         addUnary(EtcdMethods.DELETE_RANGE, _ -> Access.WRITE, KeyCalls::deleteRange);
         addUnary(EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, KeyCalls::executeTxn);
         addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
-        addMethod(EtcdMethods.WATCH, _ -> Access.READ, WatchHandler::new);
+        addMethod(
+                EtcdMethods.WATCH,
+                Priority.LONG_CALL,
+                _ -> Access.READ,
+                (call, keyspace, _) -> new WatchHandler(call, keyspace));
 
         addUnary(EtcdMethods.LEASE_GRANT, _ -> Access.WRITE, LeaseCalls::grantLease);
         addUnary(EtcdMethods.LEASE_REVOKE, _ -> Access.WRITE, LeaseCalls::revokeLease);
@@ -55,27 +65,41 @@ final class CallRouter extends HandlerRegistry {
         addUnary(EtcdMethods.LEASE_LEASES, _ -> Access.READ, (keyspace, _) -> LeaseCalls.listLeases(keyspace));
         addMethod(
                 EtcdMethods.LEASE_KEEP_ALIVE,
+                Priority.KEEP_ALIVE,
                 _ -> Access.WRITE,
                 (call, keyspace, _) -> new KeepAliveHandler(call, keyspace));
 
-        addMethod(EtcdMethods.LOCK, _ -> Access.WRITE, (call, keyspace, _) -> new QueueHandler.Lock(call, keyspace));
+        addMethod(
+                EtcdMethods.LOCK,
+                Priority.LONG_CALL,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new QueueHandler.Lock(call, keyspace));
         addUnary(EtcdMethods.UNLOCK, _ -> Access.WRITE, QueueCalls::releaseLock);
         addMethod(
                 EtcdMethods.CAMPAIGN,
+                Priority.LONG_CALL,
                 _ -> Access.WRITE,
                 (call, keyspace, _) -> new QueueHandler.Campaign(call, keyspace));
         addUnary(EtcdMethods.PROCLAIM, _ -> Access.WRITE, QueueCalls::proclaimValue);
         addUnary(EtcdMethods.RESIGN, _ -> Access.WRITE, QueueCalls::resignLeadership);
         addUnary(EtcdMethods.LEADER, _ -> Access.READ, QueueCalls::getLeader);
-        addMethod(EtcdMethods.OBSERVE, _ -> Access.READ, (call, keyspace, _) -> new ObserveHandler(call, keyspace));
+        addMethod(
+                EtcdMethods.OBSERVE,
+                Priority.LONG_CALL,
+                _ -> Access.READ,
+                (call, keyspace, _) -> new ObserveHandler(call, keyspace));
 
         addUnary(EtcdMethods.STATUS, _ -> Access.READ, (keyspace, _) -> ClusterCalls.getStatus(keyspace));
         addUnary(EtcdMethods.ALARM, _ -> Access.READ, ClusterCalls::handleAlarm);
         addMethod(
                 EtcdMethods.MEMBER_LIST,
+                Priority.SHORT_CALL,
                 _ -> Access.READ,
                 (call, keyspace, headers) -> new UnaryHandler<>(
-                        call, keyspace, (view, _) -> ClusterCalls.listMembers(view, call, headers, selector)));
+                        call,
+                        keyspace,
+                        _ -> Access.READ,
+                        (view, _) -> ClusterCalls.listMembers(view, call, headers, selector)));
     }
 
     @Override
@@ -113,56 +137,75 @@ final class CallRouter extends HandlerRegistry {
             MethodDescriptor<Q, R> method,
             Function<Q, Access> classifier,
             BiFunction<Keyspace, Q, CompletableFuture<R>> function) {
-        addMethod(method, classifier, (call, keyspace, _) -> new UnaryHandler<>(call, keyspace, function));
+        addMethod(
+                method,
+                Priority.SHORT_CALL,
+                classifier,
+                (call, keyspace, _) -> new UnaryHandler<>(call, keyspace, classifier, function));
     }
 
     private <Q, R> void addMethod(
-            MethodDescriptor<Q, R> method, Function<Q, Access> classifier, HandlerFactory<Q, R> factory) {
+            MethodDescriptor<Q, R> method,
+            Priority priority,
+            Function<Q, Access> classifier,
+            HandlerFactory<Q, R> factory) {
         methods.put(
                 method.getFullMethodName(),
                 ServerMethodDefinition.create(
-                        method, (call, headers) -> startCall(call, headers, classifier, factory)));
+                        method, (call, headers) -> startCall(call, headers, priority, classifier, factory)));
     }
 
     private <Q, R> ServerCall.Listener<Q> startCall(
-            ServerCall<Q, R> call, Metadata headers, Function<Q, Access> classifier, HandlerFactory<Q, R> factory) {
+            ServerCall<Q, R> call,
+            Metadata headers,
+            Priority priority,
+            Function<Q, Access> classifier,
+            HandlerFactory<Q, R> factory) {
         String namespace;
+        CallListener<Q, R> listener;
         try {
             namespace = selector.selectNamespace(call.getAuthority(), headers);
             // Every call needs this much, and a caller without it must not learn whether the namespace exists.
             authorizer.checkAccess(call.getAttributes(), headers, namespace, Access.READ);
-        } catch (StatusRuntimeException e) {
+            listener = CallListener.admitCall(
+                    call,
+                    headers,
+                    priority,
+                    request -> authorizer.checkAccess(
+                            call.getAttributes(), headers, namespace, classifier.apply(request)));
+        } catch (StatusRuntimeException | ViewstampException e) {
             return rejectCall(call, e);
         }
-        CallListener<Q, R> listener = new CallListener<>(
-                call,
-                request -> authorizer.checkAccess(call.getAttributes(), headers, namespace, classifier.apply(request)));
         Futures.onCompletion(
-                loopForwarder.get().findKeyspace(namespace),
-                keyspace -> listener.attachHandler(factory.createHandler(call, keyspace, headers)),
-                error -> EtcdErrors.closeCall(call, error));
+                listener.connection.loopConnections.forwarder.findKeyspace(namespace),
+                keyspace -> {
+                    listener.keyspace = keyspace;
+                    listener.attachHandler(factory.createHandler(listener.call, keyspace, headers));
+                },
+                listener::failCall);
         return listener;
+    }
+
+    /** Authenticate has no namespace. */
+    private static ServerCall.Listener<Etcd.AuthenticateRequest> startAuthenticate(
+            ServerCall<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> call, Metadata headers) {
+        try {
+            CallListener<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> listener =
+                    CallListener.admitCall(call, headers, Priority.SHORT_CALL, _ -> {});
+            listener.attachHandler(new CallHandler<>(listener.call) {
+                @Override
+                void onRequest(Etcd.AuthenticateRequest request) {
+                    completeCall(CredentialAuthorizer.authenticateUser(this.call.getAttributes(), request));
+                }
+            });
+            return listener;
+        } catch (StatusRuntimeException | ViewstampException e) {
+            return rejectCall(call, e);
+        }
     }
 
     private static <Q> ServerCall.Listener<Q> rejectCall(ServerCall<Q, ?> call, Throwable error) {
         EtcdErrors.closeCall(call, error);
         return new ServerCall.Listener<>() {};
-    }
-
-    /** Answers one request with the result of a function. */
-    private static final class UnaryHandler<Q, R> extends CallHandler<Q, R> {
-        private final BiFunction<Keyspace, Q, CompletableFuture<R>> function;
-
-        UnaryHandler(ServerCall<Q, R> call, Keyspace keyspace, BiFunction<Keyspace, Q, CompletableFuture<R>> function) {
-            super(call, keyspace);
-            this.function = function;
-        }
-
-        @Override
-        void onRequest(Q request) {
-            continueWith(
-                    function.apply(keyspace.withDeadline(Context.current().getDeadline()), request),
-                    this::completeCall);
-        }
     }
 }

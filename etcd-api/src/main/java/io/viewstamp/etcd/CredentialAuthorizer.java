@@ -2,7 +2,6 @@ package io.viewstamp.etcd;
 
 import io.grpc.Attributes;
 import io.grpc.Metadata;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.viewstamp.etcd.proto.Etcd;
@@ -42,35 +41,20 @@ final class CredentialAuthorizer implements Authorizer {
     }
 
     /** Serves Authenticate. The user is a client's name, and the password is its token, which the answer repeats. */
-    static ServerCall.Listener<Etcd.AuthenticateRequest> startAuthenticate(
-            ServerCall<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> call) {
-        call.request(1);
-        return new ServerCall.Listener<>() {
-            @Override
-            public void onMessage(Etcd.AuthenticateRequest request) {
-                try {
-                    String token = request.getPassword();
-                    if (token.isEmpty()
-                            || !authenticateCaller(call.getAttributes(), token)
-                                    .name()
-                                    .equals(request.getName())) {
-                        throw createFailure("the password is not a token of this client");
-                    }
-                    call.sendHeaders(new Metadata());
-                    call.sendMessage(Etcd.AuthenticateResponse.newBuilder()
-                            .setHeader(Etcd.ResponseHeader.getDefaultInstance())
-                            .setToken(token)
-                            .build());
-                    call.close(Status.OK, new Metadata());
-                } catch (StatusRuntimeException e) {
-                    EtcdErrors.closeCall(call, e);
-                }
-            }
-        };
+    static Etcd.AuthenticateResponse authenticateUser(Attributes connection, Etcd.AuthenticateRequest request) {
+        String token = request.getPassword();
+        if (token.isEmpty() || !authenticateCaller(connection, token).name().equals(request.getName())) {
+            throw createFailure("the password is not a token of this client");
+        }
+        return Etcd.AuthenticateResponse.newBuilder()
+                .setHeader(Etcd.ResponseHeader.getDefaultInstance())
+                .setToken(token)
+                .build();
     }
 
     private static Principal authenticateCaller(Attributes connection, String token) {
-        Authenticator authenticator = connection.get(AcceptedConnections.AUTHENTICATOR);
+        ClientConnection client = connection.get(ClientConnection.ATTRIBUTE);
+        Authenticator authenticator = client == null ? null : client.authenticator;
         if (authenticator == null) {
             throw createFailure("the connection has closed");
         }

@@ -4,8 +4,11 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.viewstamp.client.UnavailableException;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.ResourceBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,7 @@ final class EtcdErrors {
             describeError(Status.FAILED_PRECONDITION, "authentication is not enabled");
     static final Status PERMISSION_DENIED = describeError(Status.PERMISSION_DENIED, "permission denied");
     static final Status NO_LEADER = describeError(Status.UNAVAILABLE, "no leader");
+    static final Status SERVER_STOPPED = describeError(Status.UNAVAILABLE, "server stopped");
 
     // The lock and election services of etcd return plain errors, which gRPC reports as UNKNOWN.
     static final Status ELECTION_NO_LEADER = Status.UNKNOWN.withDescription("election: no leader");
@@ -46,7 +50,11 @@ final class EtcdErrors {
             case ViewstampException failure -> {
                 trailers.put(
                         CAUSE_TRAILER, failure.getFailure().getMessageBytes().toByteArray());
-                call.close(toStatus(failure.getFailure()), trailers);
+                call.close(
+                        failure instanceof UnavailableException
+                                ? describeUnavailability(call, failure.getFailure())
+                                : toStatus(failure.getFailure()),
+                        trailers);
             }
             default -> {
                 LOG.error("call {} failed", call.getMethodDescriptor().getFullMethodName(), error);
@@ -55,8 +63,27 @@ final class EtcdErrors {
         }
     }
 
+    /** The Go client and jetcd reopen a stream only after UNAVAILABLE, and not if that says "no leader". */
+    private static Status describeUnavailability(ServerCall<?, ?> call, Failure failure) {
+        if (call instanceof EtcdCall<?, ?> admitted && admitted.isNodeStopping()) {
+            return SERVER_STOPPED;
+        }
+        Status status = toStatus(failure);
+        boolean expectsNoLeader = call instanceof EtcdCall<?, ?> admitted && admitted.requiresLeader();
+        return call.getMethodDescriptor().getType().serverSendsOneMessage()
+                        || (expectsNoLeader && status.equals(NO_LEADER))
+                ? status
+                : Status.UNAVAILABLE.withDescription(failure.getMessage());
+    }
+
     static Status toStatus(Failure failure) {
         String message = failure.getMessage();
+        if (failure.getCode() != FailureCode.OUTCOME_UNKNOWN && ResourceBudget.isRefusal(message)) {
+            return Status.RESOURCE_EXHAUSTED.withDescription(message);
+        }
+        if (isGrantDelay(failure)) {
+            return Status.UNAVAILABLE.withDescription(message);
+        }
         return switch (failure.getCode()) {
             case UNAVAILABLE, NOT_PRIMARY -> NO_LEADER;
             // etcd uses UNAVAILABLE here, on which some clients repeat a write.
@@ -82,6 +109,10 @@ final class EtcdErrors {
             case NAMESPACE_NOT_FOUND, FAILED_PRECONDITION -> Status.FAILED_PRECONDITION.withDescription(message);
             default -> Status.INTERNAL.withDescription(failure.getCode() + ": " + message);
         };
+    }
+
+    static boolean isGrantDelay(Failure failure) {
+        return failure.getCode() == FailureCode.FAILED_PRECONDITION && failure.getRetryDelayMillis() > 0;
     }
 
     private static Status describeError(Status status, String text) {

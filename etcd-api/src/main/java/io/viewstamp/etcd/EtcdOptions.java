@@ -1,5 +1,6 @@
 package io.viewstamp.etcd;
 
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.security.NodeSecurity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ public record EtcdOptions(
         List<EtcdAddress> listeners,
         EtcdDomain domain,
         int eventLoopCount,
+        ResourceBudget bufferBudget,
+        ResourceBudget connectionBudget,
         @Nullable NodeSecurity security) {
     public EtcdOptions {
         listeners = List.copyOf(listeners);

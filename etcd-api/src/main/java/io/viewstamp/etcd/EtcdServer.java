@@ -32,25 +32,27 @@ public final class EtcdServer implements AutoCloseable {
     /** At INFO, gRPC prints a stack trace for each client that does not speak HTTP/2. The field keeps the level. */
     private static final java.util.logging.Logger GRPC_LOG = java.util.logging.Logger.getLogger("io.grpc");
 
-    private static final ThreadLocal<Forwarder> LOOP_FORWARDER = new ThreadLocal<>();
+    private static final ThreadLocal<LoopConnections> LOOP_CONNECTIONS = new ThreadLocal<>();
 
     /** The epoll transport accepts one connection per iteration, too few on a busy loop; see journal/failover.md. */
     private final EventLoopGroup acceptorLoop;
 
     private final EventLoopGroup loops;
     private final AcceptedConnections connections;
-    private final List<Forwarder> forwarders = new ArrayList<>();
+    private final List<LoopConnections> connectionsByLoop = new ArrayList<>();
     private final List<Server> servers = new ArrayList<>();
 
     private EtcdServer(EtcdOptions options) {
         GRPC_LOG.setLevel(Level.WARNING);
-        connections = new AcceptedConnections(options.security());
+        connections = new AcceptedConnections(options, LOOP_CONNECTIONS::get);
+        BufferBudget budget = new BufferBudget(options.bufferBudget());
         acceptorLoop = createLoops(1, options.nodeName() + "-etcd-accept");
         loops = createLoops(options.eventLoopCount(), options.nodeName() + "-etcd");
         for (EventExecutor loop : loops) {
             Forwarder forwarder = new Forwarder(options, (EventLoop) loop);
-            forwarders.add(forwarder);
-            loop.execute(() -> LOOP_FORWARDER.set(forwarder));
+            LoopConnections loopConnections = new LoopConnections((EventLoop) loop, forwarder, budget);
+            connectionsByLoop.add(loopConnections);
+            loop.execute(() -> LOOP_CONNECTIONS.set(loopConnections));
         }
     }
 
@@ -81,6 +83,7 @@ public final class EtcdServer implements AutoCloseable {
                         listener.address().host(), listener.address().port()))
                 .channelFactory(this::createListeningChannel)
                 .addTransportFilter(connections)
+                .addStreamTracerFactory(RequestMeter.FACTORY)
                 .bossEventLoopGroup(acceptorLoop)
                 .workerEventLoopGroup(loops)
                 .directExecutor()
@@ -89,7 +92,7 @@ public final class EtcdServer implements AutoCloseable {
                 .keepAliveTime(PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .fallbackHandlerRegistry(new CallRouter(selector, options.security() != null, LOOP_FORWARDER::get))
+                .fallbackHandlerRegistry(new CallRouter(selector, options.security() != null))
                 .build();
     }
 
@@ -105,7 +108,7 @@ public final class EtcdServer implements AutoCloseable {
         servers.forEach(Server::shutdown);
         waitForCalls();
         // A pending write ends as "outcome unknown", before the closing connection would report UNAVAILABLE.
-        forwarders.forEach(Forwarder::close);
+        connectionsByLoop.forEach(LoopConnections::stopCalls);
         waitForCalls();
         servers.forEach(Server::shutdownNow);
         for (EventLoopGroup group : List.of(acceptorLoop, loops)) {

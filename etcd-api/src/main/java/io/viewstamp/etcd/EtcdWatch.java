@@ -1,23 +1,34 @@
 package io.viewstamp.etcd;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
+import io.viewstamp.etcd.BufferBudget.Reservation;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One watch of a {@link WatchHandler}. The native watch below it resumes by itself after a failover. */
 final class EtcdWatch implements StreamListener<WatchResponse> {
     private static final int MAX_FRAGMENT_BYTES = 1024 * 1024;
     private static final int MAX_HELD_BYTES = 256 * 1024;
+
+    /** The objects of a watch here and in the embedded client. */
+    private static final long WATCH_OVERHEAD_BYTES = 1536;
+
+    private static final long MIN_REOPEN_DELAY_MILLIS = 50;
+    private static final long MAX_REOPEN_DELAY_MILLIS = 2000;
 
     private final WatchHandler stream;
     private final long id;
@@ -28,6 +39,11 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
 
     private long heldBytes;
 
+    /** Covers the watch and its held responses. */
+    private final Reservation reservation;
+
+    private long reopenDelayMillis = MIN_REOPEN_DELAY_MILLIS;
+
     /** Every matching event up to this revision has been received; -1 until the watch is created. */
     private long completeRevision = -1;
 
@@ -37,10 +53,15 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     private boolean hasSentSinceTick;
     private boolean isNotificationDue;
 
-    EtcdWatch(WatchHandler stream, long id, Etcd.WatchCreateRequest request) {
+    EtcdWatch(WatchHandler stream, long id, Etcd.WatchCreateRequest request, Reservation reservation) {
+        this.reservation = reservation;
         this.stream = stream;
         this.id = id;
         this.request = request;
+    }
+
+    static long estimateSizeBytes(Etcd.WatchCreateRequest request) {
+        return WATCH_OVERHEAD_BYTES + request.getSerializedSize() + (long) Integer.BYTES * request.getFiltersCount();
     }
 
     long getId() {
@@ -60,7 +81,10 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         WatchRequest.Builder watch = WatchRequest.newBuilder()
                 .setKey(request.getKey().isEmpty() ? KeyCalls.ZERO_BYTE : request.getKey())
                 .setRangeEnd(request.getRangeEnd())
-                .setStartRevision(request.getStartRevision())
+                .setStartRevision(
+                        completeRevision < 0
+                                ? request.getStartRevision()
+                                : Math.max(request.getStartRevision(), completeRevision + 1))
                 .setWithPrevious(request.getPrevKv())
                 .setExcludePuts(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_PUT))
                 .setExcludeDeletes(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_DELETE));
@@ -75,6 +99,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
 
     void close() {
         isClosed = true;
+        reservation.close();
         if (nativeWatch != null) {
             nativeWatch.close();
         }
@@ -96,6 +121,10 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
 
     @Override
     public void onMessage(WatchResponse response) {
+        if (response.getEventsCount() > 0 && !tryReserve(response)) {
+            reopenLater();
+            return;
+        }
         boolean isFirst = completeRevision < 0;
         completeRevision = computeCompleteRevision(response);
         if (isFirst) {
@@ -113,6 +142,37 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         updateFlowControl();
         if (completeRevision >= barrierRevision) {
             stream.onBarrierReached(this);
+        }
+    }
+
+    /** With its stream's backlog, so that the small events of a client that does not read count as a large message. */
+    private boolean tryReserve(WatchResponse response) {
+        boolean isReserved = reservation.tryResize(
+                estimateSizeBytes(request) + heldBytes + stream.call.getTransferBytes() + response.getSerializedSize());
+        reopenDelayMillis =
+                isReserved ? MIN_REOPEN_DELAY_MILLIS : Math.min(2 * reopenDelayMillis, MAX_REOPEN_DELAY_MILLIS);
+        return isReserved;
+    }
+
+    /** Drops the events for which the budget has no room, and reads them again from the history. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task checks whether it is still needed.
+    private void reopenLater() {
+        requireNonNull(nativeWatch, "events follow the response that establishes a watch")
+                .close();
+        nativeWatch = null;
+        isPaused = false;
+        long delayMillis = ThreadLocalRandom.current().nextLong(reopenDelayMillis / 2, reopenDelayMillis);
+        stream.keyspace.schedule(this::reopenWatch, Duration.ofMillis(delayMillis));
+    }
+
+    private void reopenWatch() {
+        if (!isClosed) {
+            // A barrier may be waiting for this watch.
+            Futures.onCompletion(open(), Watch::requestProgress, error -> {
+                if (!isClosed) {
+                    onError((ViewstampException) error);
+                }
+            });
         }
     }
 
@@ -144,6 +204,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
 
     /** Stops receiving while the client does not read. If history is compacted meanwhile, the client is told so. */
     void updateFlowControl() {
+        reservation.resize(estimateSizeBytes(request) + heldBytes);
         boolean shouldPause = !stream.call.isReady() || heldBytes > MAX_HELD_BYTES;
         if (nativeWatch != null && shouldPause != isPaused) {
             isPaused = shouldPause;

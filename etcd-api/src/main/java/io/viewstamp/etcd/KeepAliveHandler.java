@@ -1,6 +1,5 @@
 package io.viewstamp.etcd;
 
-import io.grpc.ServerCall;
 import io.viewstamp.etcd.proto.Etcd;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -10,23 +9,35 @@ import java.util.concurrent.CompletableFuture;
 final class KeepAliveHandler extends CallHandler<Etcd.LeaseId, Etcd.LeaseResponse> {
     private static final int MAX_PENDING_RENEWALS = 256;
 
+    private static final long RENEWAL_OVERHEAD_BYTES = 512;
+
+    private final Keyspace keyspace;
+    private final BufferBudget.Reservation reservation;
+    private boolean hasRequest;
     private final Queue<CompletableFuture<Etcd.LeaseResponse>> renewals = new ArrayDeque<>(2);
     private boolean isHalfClosed;
 
-    KeepAliveHandler(ServerCall<Etcd.LeaseId, Etcd.LeaseResponse> call, Keyspace keyspace) {
-        super(call, keyspace);
+    KeepAliveHandler(EtcdCall<Etcd.LeaseId, Etcd.LeaseResponse> call, Keyspace keyspace) {
+        super(call);
+        this.keyspace = keyspace;
+        this.reservation = call.createReservation();
     }
 
     @Override
-    void onStart() {
-        call.request(MAX_PENDING_RENEWALS);
+    void onEnd(boolean isSuccessful) {
+        reservation.close();
     }
 
     @Override
     void onRequest(Etcd.LeaseId request) {
+        reservation.resizeOrThrow((renewals.size() + 1) * RENEWAL_OVERHEAD_BYTES);
         CompletableFuture<Etcd.LeaseResponse> renewal = LeaseCalls.renewLease(keyspace, request);
         renewals.add(renewal);
         continueWith(renewal, _ -> sendResponses());
+        if (!hasRequest) {
+            hasRequest = true;
+            call.request(MAX_PENDING_RENEWALS - 1);
+        }
     }
 
     @Override
@@ -48,6 +59,7 @@ final class KeepAliveHandler extends CallHandler<Etcd.LeaseId, Etcd.LeaseRespons
             sendResponse(renewals.remove().resultNow());
             call.request(1);
         }
+        reservation.resize(renewals.size() * RENEWAL_OVERHEAD_BYTES);
         if (isHalfClosed && renewals.isEmpty()) {
             completeCall();
         }

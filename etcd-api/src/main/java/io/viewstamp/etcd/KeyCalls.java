@@ -14,17 +14,23 @@ import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** etcd's KV service. */
 final class KeyCalls {
     /** Bounds the memory of one Range call, whose response is a single message. */
     private static final long MAX_RANGE_BYTES = 64L * 1024 * 1024;
 
+    /** The objects that hold one key of a result. */
+    private static final long KEY_OVERHEAD_BYTES = 150;
+
     static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
     private KeyCalls() {}
 
-    static CompletableFuture<Etcd.RangeResponse> readRange(Keyspace keyspace, Etcd.RangeRequest request) {
+    /** {@code reserveBytes} receives the growing heap size of the result, and throws to end the read. */
+    static CompletableFuture<Etcd.RangeResponse> readRange(
+            Keyspace keyspace, Etcd.RangeRequest request, LongConsumer reserveBytes) {
         RangeRequest.Builder builder = NativeRequests.toRange(request);
         // Only in key order does the last key of a page determine the next page.
         RangeRequest range = builder.setRequireComplete(builder.getSortTarget() != RangeRequest.SortTarget.KEY)
@@ -38,7 +44,8 @@ final class KeyCalls {
                         Etcd.RangeResponse.newBuilder()
                                 .setHeader(keyspace.createHeader(firstPage.getRevision()))
                                 .setCount(firstPage.getCount()),
-                        0));
+                        0,
+                        reserveBytes));
     }
 
     /**
@@ -50,7 +57,8 @@ final class KeyCalls {
             RangeRequest request,
             RangeResponse page,
             Etcd.RangeResponse.Builder result,
-            long earlierBytes) {
+            long earlierBytes,
+            LongConsumer reserveBytes) {
         page.getKeyValuesList().forEach(keyValue -> result.addKvs(EtcdResponses.toKeyValue(keyValue)));
         int receivedCount = result.getKvsCount();
         if (!page.getMore() || receivedCount == request.getLimit()) {
@@ -63,6 +71,7 @@ final class KeyCalls {
                     .withDescription("the range exceeds " + MAX_RANGE_BYTES + " bytes; read it in pages with a limit")
                     .asRuntimeException();
         }
+        reserveBytes.accept(receivedBytes + receivedCount * KEY_OVERHEAD_BYTES);
         ByteString lastKey = page.getKeyValues(page.getKeyValuesCount() - 1).getKey();
         RangeRequest.Builder next = request.toBuilder()
                 .setWithCount(false)
@@ -74,8 +83,8 @@ final class KeyCalls {
             next.setRangeEnd(lastKey);
         }
         return keyspace.read(Request.newBuilder().setRange(next))
-                .thenCompose(
-                        response -> readRemainingPages(keyspace, request, response.getRange(), result, receivedBytes));
+                .thenCompose(response -> readRemainingPages(
+                        keyspace, request, response.getRange(), result, receivedBytes, reserveBytes));
     }
 
     static CompletableFuture<Etcd.PutResponse> putKey(Keyspace keyspace, Etcd.PutRequest request) {

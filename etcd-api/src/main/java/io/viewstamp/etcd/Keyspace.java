@@ -2,11 +2,13 @@ package io.viewstamp.etcd;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.grpc.Context;
 import io.grpc.Deadline;
 import io.netty.channel.EventLoop;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.StreamListener;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.AdminRequest;
@@ -101,6 +103,32 @@ final class Keyspace {
 
     CompletableFuture<CommandResult> execute(Command.Builder command) {
         return namespace.getRaw().execute(command.build());
+    }
+
+    /**
+     * Repeats {@code command} while the grant delay after a restore or forced recovery refuses it, for as long as the
+     * current gRPC call can still receive the result.
+     */
+    CompletableFuture<CommandResult> executeAfterGrantDelay(Command.Builder command) {
+        CompletableFuture<CommandResult> result = new CompletableFuture<>();
+        attemptCommand(command, Context.current(), result);
+        return result;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task completes result.
+    private void attemptCommand(Command.Builder command, Context call, CompletableFuture<CommandResult> result) {
+        Futures.onCompletion(execute(command), result::complete, error -> {
+            if (error instanceof ViewstampException refusal && EtcdErrors.isGrantDelay(refusal.getFailure())) {
+                long delayMillis = refusal.getFailure().getRetryDelayMillis();
+                Deadline deadline = call.getDeadline();
+                if (!call.isCancelled()
+                        && (deadline == null || deadline.timeRemaining(TimeUnit.MILLISECONDS) > 2 * delayMillis)) {
+                    schedule(() -> attemptCommand(command, call, result), Duration.ofMillis(delayMillis));
+                    return;
+                }
+            }
+            result.completeExceptionally(error);
+        });
     }
 
     CompletableFuture<Watch> watch(WatchRequest.Builder request, StreamListener<WatchResponse> listener) {

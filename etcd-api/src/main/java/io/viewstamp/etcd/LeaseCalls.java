@@ -33,7 +33,7 @@ final class LeaseCalls {
         long id = request.getId() != 0
                 ? request.getId()
                 : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        return keyspace.execute(Command.newBuilder()
+        return keyspace.executeAfterGrantDelay(Command.newBuilder()
                         .setOpenSession(OpenSessionRequest.newBuilder()
                                 .setSessionId(id)
                                 .setTtlMillis(TimeUnit.SECONDS.toMillis(ttlSeconds))))

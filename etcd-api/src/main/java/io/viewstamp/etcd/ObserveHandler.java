@@ -1,7 +1,6 @@
 package io.viewstamp.etcd;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ServerCall;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.RangeRequest;
@@ -9,18 +8,18 @@ import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.WatchRequest;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Streams each leader of an election and each value that it proclaims. Skips only what was compacted meanwhile. */
 final class ObserveHandler extends WaitingHandler<Etcd.LeaderRequest, Etcd.LeaderResponse> {
     private ByteString name = ByteString.EMPTY;
-    private @Nullable KeyValue reportedLeader;
+    private ByteString reportedKey = ByteString.EMPTY;
+    private long reportedRevision;
 
     /** The next wait, while the client does not read. */
     private WatchRequest.@Nullable Builder deferredWatch;
 
-    ObserveHandler(ServerCall<Etcd.LeaderRequest, Etcd.LeaderResponse> call, Keyspace keyspace) {
+    ObserveHandler(EtcdCall<Etcd.LeaderRequest, Etcd.LeaderResponse> call, Keyspace keyspace) {
         super(call, keyspace);
     }
 
@@ -41,9 +40,13 @@ final class ObserveHandler extends WaitingHandler<Etcd.LeaderRequest, Etcd.Leade
                 deferredWatch = watch.setKey(request.getKey()).setRangeEnd(request.getRangeEnd());
             } else {
                 KeyValue leader = range.getKeyValues(0);
-                if (!Objects.equals(leader, reportedLeader)) {
-                    reportedLeader = leader;
-                    sendResponse(QueueCalls.createLeaderResponse(keyspace, revision, leader));
+                if (leader.getModRevision() != reportedRevision
+                        || !leader.getKey().equals(reportedKey)) {
+                    Etcd.LeaderResponse report = QueueCalls.createLeaderResponse(keyspace, revision, leader);
+                    call.reserveResponse(report.getSerializedSize());
+                    reportedKey = leader.getKey();
+                    reportedRevision = leader.getModRevision();
+                    sendResponse(report);
                 }
                 deferredWatch = watch.setKey(leader.getKey());
             }

@@ -3,7 +3,6 @@ package io.viewstamp.etcd;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.grpc.ServerCall;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
@@ -36,7 +35,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     /** The candidate that this call waits for; null before the first wait. */
     private @Nullable KeyValue predecessor;
 
-    QueueHandler(ServerCall<Q, R> call, Keyspace keyspace) {
+    QueueHandler(EtcdCall<Q, R> call, Keyspace keyspace) {
         super(call, keyspace);
     }
 
@@ -106,7 +105,8 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     @Override
     final void onEnd(boolean isSuccessful) {
         super.onEnd(isSuccessful);
-        if (!isSuccessful) {
+        // The client of a stopping node repeats its call on another, and keeps its position.
+        if (!isSuccessful && !call.isNodeStopping()) {
             withdrawCandidate();
         }
     }
@@ -149,7 +149,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     }
 
     static final class Lock extends QueueHandler<Etcd.LockRequest, Etcd.LockResponse> {
-        Lock(ServerCall<Etcd.LockRequest, Etcd.LockResponse> call, Keyspace keyspace) {
+        Lock(EtcdCall<Etcd.LockRequest, Etcd.LockResponse> call, Keyspace keyspace) {
             super(call, keyspace);
         }
 
@@ -168,7 +168,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     }
 
     static final class Campaign extends QueueHandler<Etcd.CampaignRequest, Etcd.CampaignResponse> {
-        Campaign(ServerCall<Etcd.CampaignRequest, Etcd.CampaignResponse> call, Keyspace keyspace) {
+        Campaign(EtcdCall<Etcd.CampaignRequest, Etcd.CampaignResponse> call, Keyspace keyspace) {
             super(call, keyspace);
         }
 

@@ -1,6 +1,5 @@
 package io.viewstamp.etcd;
 
-import io.grpc.ServerCall;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.UnavailableException;
@@ -19,13 +18,15 @@ import java.util.function.Consumer;
 abstract class WaitingHandler<Q, R> extends CallHandler<Q, R> {
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+    final Keyspace keyspace;
     private final List<CompletableFuture<Watch>> watches = new ArrayList<>(2);
 
     /** Identifies the current wait, so that the callbacks of earlier ones do nothing. */
     private long waitNumber;
 
-    WaitingHandler(ServerCall<Q, R> call, Keyspace keyspace) {
-        super(call, keyspace);
+    WaitingHandler(EtcdCall<Q, R> call, Keyspace keyspace) {
+        super(call);
+        this.keyspace = keyspace;
     }
 
     /** Reads the state after the change at {@code changeRevision}; with 0, the current state. */

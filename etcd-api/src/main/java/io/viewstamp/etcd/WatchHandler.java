@@ -1,10 +1,9 @@
 package io.viewstamp.etcd;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.InvalidArgumentException;
+import io.viewstamp.etcd.BufferBudget.Reservation;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Failure;
 import java.time.Duration;
@@ -34,10 +33,8 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     private static final int MAX_BUFFERED_BYTES = 1024 * 1024;
 
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(5);
-    private static final Metadata.Key<String> REQUIRE_LEADER_HEADER =
-            Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER);
 
-    private final boolean requiresLeader;
+    final Keyspace keyspace;
     private final Map<Long, EtcdWatch> watches = new LinkedHashMap<>();
     private long nextWatchId;
     private @Nullable ScheduledFuture<?> tickTimer;
@@ -48,16 +45,15 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     private final Set<EtcdWatch> watchesBelowBarrier = new HashSet<>();
     private boolean awaitsBufferSpace;
 
-    WatchHandler(ServerCall<Etcd.WatchRequest, Etcd.WatchResponse> call, Keyspace keyspace, Metadata headers) {
-        super(call, keyspace);
-        this.requiresLeader = "true".equals(headers.get(REQUIRE_LEADER_HEADER));
+    WatchHandler(EtcdCall<Etcd.WatchRequest, Etcd.WatchResponse> call, Keyspace keyspace) {
+        super(call);
+        this.keyspace = keyspace;
     }
 
     @Override
     void onStart() {
         call.setOnReadyThreshold(MAX_BUFFERED_BYTES);
         tickTimer = keyspace.schedule(this::onTick, TICK_INTERVAL);
-        call.request(1);
     }
 
     @Override
@@ -99,6 +95,7 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
 
     void onWatchEnded(EtcdWatch watch) {
         watches.remove(watch.getId());
+        watch.close();
         onBarrierReached(watch);
     }
 
@@ -121,16 +118,22 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
             rejectWatch(problem);
             return;
         }
+        Reservation reservation = call.createReservation();
+        if (!reservation.tryResize(EtcdWatch.estimateSizeBytes(request))) {
+            rejectWatch(reservation.describeRefusal());
+            return;
+        }
         long id = request.getWatchId();
         if (id == 0) {
             do {
                 id = nextWatchId++;
             } while (watches.containsKey(id));
         }
-        EtcdWatch watch = new EtcdWatch(this, id, request);
+        EtcdWatch watch = new EtcdWatch(this, id, request, reservation);
         watches.put(id, watch);
         Futures.onCompletion(watch.open(), _ -> finishRequest(), error -> {
             watches.remove(watch.getId());
+            watch.close();
             switch (error) {
                 case CompactedException compacted -> reportCompaction(watch.getId(), compacted.getFailure());
                 case InvalidArgumentException invalid ->
@@ -220,9 +223,5 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     private void onTick() {
         tickTimer = keyspace.schedule(this::onTick, TICK_INTERVAL);
         watches.values().forEach(EtcdWatch::onTick);
-        if (requiresLeader) {
-            // Without this read, a watch on an isolated node would just stay silent.
-            continueWith(keyspace.fetchInfo(), _ -> {});
-        }
     }
 }

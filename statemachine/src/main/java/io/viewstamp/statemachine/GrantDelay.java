@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,25 @@ import org.jspecify.annotations.Nullable;
  * be a lock, because the lock recipes of etcd's clients consist of ordinary transactions.
  */
 final class GrantDelay {
+    private static final int RETRY_DELAY_MILLIS = 1000;
+
     private GrantDelay() {}
+
+    /**
+     * Refuses, during the delay, a command that could give a lock a second holder. The refusal is the command's final
+     * result, so its code is none that a client retries with the same request number.
+     */
+    static void checkElapsed(NamespaceState state) {
+        Hold hold = findActivationHold(state);
+        if (hold != null && state.hasFeatureLevel(2)) {
+            throw new RequestException(Failure.newBuilder()
+                    .setCode(FailureCode.FAILED_PRECONDITION)
+                    .setMessage("the namespace accepts no etcd lease and no ephemeral key for grant_delay_millis="
+                            + hold.durationMillis + " after its restore or forced recovery, while earlier locks expire")
+                    .setRetryDelayMillis(RETRY_DELAY_MILLIS)
+                    .build());
+        }
+    }
 
     /** Returns the milliseconds for which a client may rely on the grants and ephemeral keys of a sealed state. */
     static long computeAfterSeal(NamespaceState state) {

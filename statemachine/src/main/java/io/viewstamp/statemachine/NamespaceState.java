@@ -193,6 +193,10 @@ final class NamespaceState {
             }
             case UNREGISTER_CLIENT -> clients.unregister(entry.getWrite().getClientId());
             case OPEN_SESSION -> {
+                if (command.getOpenSession().getSessionId() != 0) {
+                    // The holder of this id in the previous group could renew the new session.
+                    GrantDelay.checkElapsed(this);
+                }
                 Session session = sessions.openSession(command.getOpenSession(), opNumber);
                 effects.openedSession = session;
                 result.setSession(describeSession(session, session.ttlMillis));

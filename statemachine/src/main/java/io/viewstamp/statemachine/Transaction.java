@@ -141,6 +141,7 @@ final class Transaction {
         long sessionId = request.getSessionId();
         if (sessionId != 0) {
             state.sessions.getSession(sessionId, 0);
+            GrantDelay.checkElapsed(state);
         }
         if (request.getKeepValue() || request.getKeepSession()) {
             if (previous == null) {

@@ -5,7 +5,9 @@ import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Table;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Route;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,7 +88,7 @@ public final class NamespaceCommands {
             name = "delete",
             header = "Delete a namespace and all its data.",
             description =
-                    "Returns once its grants have expired and the name is free. " + AdminCommand.LONG_TIMEOUT_NOTE)
+                    "Returns once its grants and ephemeral keys have expired and the name is free. The default timeout is 6m.")
     static final class Delete extends NamedCommand {
         @Mixin
         Confirmation confirmation = new Confirmation();
@@ -94,7 +96,10 @@ public final class NamespaceCommands {
         @Override
         protected int run(ViewstampClient client) {
             confirmation.require(getTerminal(), "This permanently deletes namespace " + name + " and all its keys.");
-            getLongTimeoutAdmin(client).deleteNamespace(name);
+            getLongTimeoutAdmin(
+                            client,
+                            Duration.ofMillis(Limits.MAX_LOCK_TTL_MILLIS).plusMinutes(1))
+                    .deleteNamespace(name);
             return reportDone("deleted namespace " + name);
         }
     }

@@ -128,11 +128,15 @@ public abstract class ClientCommand extends BaseCommand {
 
     /** For operations that move data or wait out grants. An unreachable cluster still fails after 10 s. */
     protected final Admin getLongTimeoutAdmin(ViewstampClient client) {
+        return getLongTimeoutAdmin(client, LONG_TIMEOUT);
+    }
+
+    protected final Admin getLongTimeoutAdmin(ViewstampClient client, Duration defaultTimeout) {
         if (timeout == null) {
             client.getAdmin()
                     .getStatus(StatusRequest.newBuilder().setLocalOnly(true).build());
         }
-        return client.getAdmin().withTimeout(getTimeout(LONG_TIMEOUT));
+        return client.getAdmin().withTimeout(getTimeout(defaultTimeout));
     }
 
     protected final boolean isJson() {

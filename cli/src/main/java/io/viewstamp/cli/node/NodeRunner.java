@@ -13,6 +13,7 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
+import io.viewstamp.server.budget.NodeBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,9 +76,17 @@ final class NodeRunner implements AutoCloseable {
 
     void startEtcdApi(
             String nodeName, String nodeAddress, List<EtcdAddress> addresses, EtcdDomain domain, int eventLoopCount) {
+        NodeBudget budget = servers.getLast().getNode().getBudget();
         try {
-            etcdServers.add(EtcdServer.start(
-                    new EtcdOptions(nodeName, nodeAddress, addresses, domain, eventLoopCount, security)));
+            etcdServers.add(EtcdServer.start(new EtcdOptions(
+                    nodeName,
+                    nodeAddress,
+                    addresses,
+                    domain,
+                    eventLoopCount,
+                    budget.getBuffers(),
+                    budget.getConnections(),
+                    security)));
         } catch (IOException e) {
             throw new CommandException(ExitCode.NEGATIVE, "cannot start the etcd API: " + CommandException.describe(e));
         }

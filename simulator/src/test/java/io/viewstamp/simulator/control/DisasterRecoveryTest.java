@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RangeResponse;
+import io.viewstamp.protocol.Request;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -65,6 +69,69 @@ class DisasterRecoveryTest {
                 .isZero();
         cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
         assertThat(cluster.campaign(newGroupId, 10_000)).isGreaterThan(lostRevision);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, 60000", "120000, 120000", "3600000, 60000"})
+    void forcedRecoveryDelaysEphemeralKeysAndChosenSessionIds(long ttlMillis, long expectedDelayMillis) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long oldGroupId =
+                cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        assertThat(tryPutEphemeralKey(cluster, oldGroupId, ttlMillis)).isTrue();
+        cluster.runForMillis(1_000);
+        cluster.getNode("n1").restartEmpty();
+        cluster.getNode("n2").restartEmpty();
+        cluster.runForMillis(10_000);
+        Command.Builder openChosenId = Command.newBuilder()
+                .setOpenSession(OpenSessionRequest.newBuilder().setSessionId(7).setTtlMillis(1_000));
+
+        long groupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        for (long stepMillis : new long[] {expectedDelayMillis - 3_000, 6_000}) {
+            assertThat(tryPutEphemeralKey(cluster, groupId, 1_000)).isFalse();
+            assertThat(cluster.callGroup(groupId, Requests.write(openChosenId))
+                            .getFailure()
+                            .getMessage())
+                    .contains("grant_delay_millis=" + expectedDelayMillis);
+            cluster.runForMillis(stepMillis);
+        }
+        assertThat(tryPutEphemeralKey(cluster, groupId, 1_000)).isTrue();
+        assertThat(cluster.callGroup(groupId, Requests.write(openChosenId)).hasFailure())
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, 30000", "120000, 120000", "3600000, 60000"})
+    void deletionWaitsForEphemeralKeysAndItsWatchesCannotResume(long ttlMillis, long expectedWaitMillis) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long oldGroupId =
+                cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        assertThat(tryPutEphemeralKey(cluster, oldGroupId, ttlMillis)).isTrue();
+        long lastRevision = cluster.put(oldGroupId, "key", "value");
+
+        cluster.runExpectingFailure(
+                "n1",
+                Requests.delete("orders").setTimeoutMillis((int) expectedWaitMillis),
+                FailureCode.OUTCOME_UNKNOWN);
+
+        cluster.runForMillis(expectedWaitMillis / 10);
+        long groupId = cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        Request.Builder getInfo = Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance());
+        assertThat(cluster.callGroup(groupId, getInfo).getGetNamespaceInfo().getCompactRevision())
+                .isGreaterThan(lastRevision + 1);
+    }
+
+    private static boolean tryPutEphemeralKey(ScriptedCluster cluster, long groupId, long ttlMillis) {
+        Command.Builder open = Command.newBuilder()
+                .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis));
+        long sessionId = cluster.callGroup(groupId, Requests.write(open))
+                .getWrite()
+                .getSession()
+                .getSessionId();
+        Request.Builder put = Requests.put("lock", "");
+        put.getWriteBuilder().getCommandBuilder().getPutBuilder().setSessionId(sessionId);
+        return !cluster.callGroup(groupId, put).hasFailure();
     }
 
     @Test

@@ -301,11 +301,16 @@ public final class ScriptedCluster {
         Response response = Response.getDefaultInstance();
         for (String node : candidates) {
             response = await(send(node, request.setGroupId(groupId)));
-            if (!response.hasFailure() || response.getFailure().getCode() == FailureCode.FENCED) {
+            if (isDefinite(response)) {
                 break;
             }
         }
         return response;
+    }
+
+    private static boolean isDefinite(Response response) {
+        FailureCode code = response.getFailure().getCode();
+        return !response.hasFailure() || code == FailureCode.FENCED || code == FailureCode.FAILED_PRECONDITION;
     }
 
     /** Repeats a request until the group answers it. */
@@ -313,7 +318,7 @@ public final class ScriptedCluster {
         Response[] response = new Response[1];
         waitUntil("group " + groupId + " answers", () -> {
             response[0] = offer(groupId, getNodeNames(), request);
-            return !response[0].hasFailure() || response[0].getFailure().getCode() == FailureCode.FENCED;
+            return isDefinite(response[0]);
         });
         return response[0];
     }

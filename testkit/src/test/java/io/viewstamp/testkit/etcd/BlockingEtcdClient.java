@@ -81,9 +81,32 @@ final class BlockingEtcdClient implements AutoCloseable {
     }
 
     WatchStream openWatchStreamRequiringLeader() {
+        return new WatchStream(createLeaderHeaders());
+    }
+
+    /** Sends one request, reads at most {@code responseCount} responses, and yields the status that ends the call. */
+    <Q, R> CompletableFuture<Status> openStream(
+            MethodDescriptor<Q, R> method, Q request, int responseCount, boolean requiresLeader) {
+        CompletableFuture<Status> end = new CompletableFuture<>();
+        ClientCall<Q, R> call = connection.openStream(
+                method,
+                requiresLeader ? createLeaderHeaders() : EtcdConnection.createHeaders(namespace),
+                _ -> {},
+                error -> end.complete(error.getStatus()));
+        if (responseCount > 0) {
+            call.request(responseCount);
+        }
+        call.sendMessage(request);
+        if (method.getType().clientSendsOneMessage()) {
+            call.halfClose();
+        }
+        return end;
+    }
+
+    private Metadata createLeaderHeaders() {
         Metadata headers = EtcdConnection.createHeaders(namespace);
         headers.put(Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER), "true");
-        return new WatchStream(headers);
+        return headers;
     }
 
     @Override

@@ -14,6 +14,11 @@ import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.BlockingEtcdClient.WatchStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,12 +32,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What no comparison with etcd can check: large responses, flow control, progress, waiting calls and node failures. */
 @Timeout(300)
 class EtcdProtocolTest {
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
     private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[600_000]);
+
+    private static final Etcd.WatchRequest WATCH_REQUEST =
+            Etcd.WatchRequest.newBuilder().setCreate(watchAllKeys()).build();
+    private static final Etcd.LeaderRequest OBSERVE_REQUEST =
+            Etcd.LeaderRequest.newBuilder().setName(toBytes("election")).build();
 
     private static LocalCluster cluster;
 
@@ -256,6 +267,53 @@ class EtcdProtocolTest {
     }
 
     @Test
+    void stoppingNodeEndsStreamsAndWaitsWithRetryableError() {
+        client.call(EtcdMethods.LOCK, createLockRequest(client.grantLease(60)));
+        long lease = client.grantLease(60);
+        List<CompletableFuture<Status>> calls = List.of(
+                client.openStream(EtcdMethods.WATCH, WATCH_REQUEST, 9, false),
+                client.openStream(EtcdMethods.WATCH, WATCH_REQUEST, 9, true),
+                client.openStream(EtcdMethods.OBSERVE, OBSERVE_REQUEST, 1, true),
+                client.openStream(
+                        EtcdMethods.LEASE_KEEP_ALIVE,
+                        Etcd.LeaseId.newBuilder().setId(lease).build(),
+                        1,
+                        true),
+                client.openStream(EtcdMethods.LOCK, createLockRequest(lease), 1, false));
+        waitForCandidates(2);
+        try {
+            clientNode.terminate();
+            assertThat(calls)
+                    .map(end -> end.join().asException().getMessage())
+                    .containsOnly("UNAVAILABLE: etcdserver: server stopped");
+            assertThat(getNativeNamespace().list("lock/").entries()).hasSize(2);
+        } finally {
+            clientNode.restart();
+            cluster.waitUntilHealthy();
+        }
+    }
+
+    @Test
+    void leaseWaitsForGrantDelayUntilItsDeadline(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("backup");
+        try (OutputStream output = Files.newOutputStream(file)) {
+            cluster.getAdmin().backupNamespace(namespace, output, _ -> {});
+        }
+        cluster.getAdmin().restoreNamespace("restored", 3, file, _ -> {});
+        try (BlockingEtcdClient restored = new BlockingEtcdClient(clientNode.getEtcdAddress(), "restored")) {
+            CompletableFuture<Status> lock = restored.openStream(EtcdMethods.LOCK, createLockRequest(0), 1, false);
+            restored.put("k", toBytes("v"));
+            assertThatThrownBy(
+                            restored.startCall(
+                                    EtcdMethods.LEASE_GRANT,
+                                    Etcd.LeaseGrantRequest.getDefaultInstance(),
+                                    Duration.ofSeconds(3))::join)
+                    .hasMessageContainingAll("UNAVAILABLE", "grant_delay_millis=60000");
+            assertThat(lock).isNotDone();
+        }
+    }
+
+    @Test
     void minorityRefusesReadsAndNeverCallsPendingWriteUnavailable() {
         List<LocalNode> backups = cluster.getNodes().stream()
                 .filter(node -> !node.equals(primary))
@@ -265,7 +323,15 @@ class EtcdProtocolTest {
             minority.put("k", toBytes("old"));
             stream.createWatch(watchAllKeys().setProgressNotify(true));
             stream.takeResponse();
+            Etcd.LeaseId lease =
+                    Etcd.LeaseId.newBuilder().setId(minority.grantLease(60)).build();
+            List<CompletableFuture<Status>> streamsRequiringLeader = List.of(
+                    minority.openStream(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1, true),
+                    minority.openStream(EtcdMethods.OBSERVE, OBSERVE_REQUEST, 1, true));
             backups.forEach(LocalNode::pause);
+            List<CompletableFuture<Status>> otherStreams = List.of(
+                    minority.openStream(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1, false),
+                    minority.openStream(EtcdMethods.WATCH, WATCH_REQUEST, 1, false));
             CompletableFuture<?> write = minority.startCall(
                     EtcdMethods.PUT,
                     Etcd.PutRequest.newBuilder()
@@ -283,6 +349,14 @@ class EtcdProtocolTest {
                     write.handle((_, error) -> Status.fromThrowable(error)).join();
             assertThatThrownBy(() -> Stream.generate(stream::takeResponse).forEach(_ -> {}))
                     .hasMessage("UNAVAILABLE: etcdserver: no leader");
+
+            assertThat(streamsRequiringLeader)
+                    .map(end -> end.join().getDescription())
+                    .containsOnly("etcdserver: no leader");
+            assertThat(otherStreams)
+                    .map(CompletableFuture::join)
+                    .allMatch(status -> status.getCode() == Status.Code.UNAVAILABLE
+                            && !status.getDescription().contains("no leader"));
 
             backups.forEach(LocalNode::resume);
             cluster.waitUntilHealthy();

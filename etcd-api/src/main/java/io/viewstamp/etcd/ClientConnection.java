@@ -1,0 +1,123 @@
+package io.viewstamp.etcd;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.grpc.Attributes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.viewstamp.etcd.BufferBudget.Priority;
+import io.viewstamp.etcd.BufferBudget.Reservation;
+import io.viewstamp.security.Authenticator;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of an etcd client: its open calls, the input that no call has requested, and its transfer rate. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class ClientConnection extends ChannelDuplexHandler {
+    static final Attributes.Key<ClientConnection> ATTRIBUTE = Attributes.Key.create("viewstamp-connection");
+
+    /** A connection is stalled if, at its present rate, its transfers would take more intervals than this. */
+    private static final int MAX_TRANSFER_INTERVAL_COUNT = 12;
+
+    final Channel channel;
+    final LoopConnections loopConnections;
+    final @Nullable Authenticator authenticator;
+    final Set<CallListener<?, ?>> calls = new HashSet<>();
+    private final Reservation unrequestedInput;
+    private long transferredBytes;
+    private long pendingBytesAtIntervalStart;
+
+    ClientConnection(Channel channel, LoopConnections loopConnections, @Nullable Authenticator authenticator) {
+        this.channel = channel;
+        this.loopConnections = loopConnections;
+        this.authenticator = authenticator;
+        unrequestedInput = loopConnections.budget.createReservation(Priority.SHORT_CALL);
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        loopConnections.addConnection(this);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        loopConnections.removeConnection(this);
+        unrequestedInput.close();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        countBytes(message);
+        context.fireChannelRead(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        context.fireChannelReadComplete();
+        reserveUnrequestedInput();
+    }
+
+    /** HTTP/2 writes only what the socket and the client's flow-control window accept. */
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        countBytes(message);
+        context.write(message, promise);
+    }
+
+    private void countBytes(Object message) {
+        transferredBytes += message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
+    }
+
+    private void reserveUnrequestedInput() {
+        Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
+        if (handler != null) {
+            Http2Connection http2 = handler.connection();
+            if (!unrequestedInput.tryResize(http2.local().flowController().unconsumedBytes(http2.connectionStream()))) {
+                closeChannel();
+            }
+        }
+    }
+
+    /** Starts the next interval, and returns true if the connection was stalled in the last one. */
+    boolean finishInterval() {
+        reserveUnrequestedInput();
+        long pendingBytes = unrequestedInput.getSizeBytes();
+        for (CallListener<?, ?> listener : calls) {
+            pendingBytes += listener.call.getTransferBytes();
+        }
+        boolean isStalled =
+                transferredBytes * MAX_TRANSFER_INTERVAL_COUNT < Math.min(pendingBytes, pendingBytesAtIntervalStart);
+        pendingBytesAtIntervalStart = pendingBytes;
+        transferredBytes = 0;
+        return isStalled;
+    }
+
+    /** Closes the connection with a frame that gRPC clients report as RESOURCE_EXHAUSTED with {@code reason}. */
+    void refuseConnection(String reason) {
+        Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
+        ChannelHandlerContext context = channel.pipeline().context(handler);
+        handler.goAway(
+                context,
+                0,
+                Http2Error.ENHANCE_YOUR_CALM.code(),
+                Unpooled.copiedBuffer(reason, UTF_8),
+                context.newPromise());
+        context.flush();
+    }
+
+    /** Bypasses HTTP/2 and TLS, which would wait for the client. */
+    void closeChannel() {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            first.close();
+        }
+    }
+}

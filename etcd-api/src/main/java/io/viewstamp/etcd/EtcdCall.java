@@ -1,0 +1,151 @@
+package io.viewstamp.etcd;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.ForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.viewstamp.etcd.BufferBudget.Priority;
+import io.viewstamp.etcd.BufferBudget.Reservation;
+import io.viewstamp.protocol.Limits;
+import java.util.concurrent.CompletableFuture;
+
+/** A gRPC call that accounts for its state, its request and its unsent responses in the {@link BufferBudget}. */
+final class EtcdCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCall<Q, R> {
+    /** The objects of a call in gRPC, in Netty and in the embedded client. */
+    private static final int CALL_OVERHEAD_BYTES = 4096;
+
+    private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
+    /** A request exists as a message and as a frame of the embedded client. */
+    private static final int REQUEST_COPY_COUNT = 2;
+
+    /** Covers each valid request of a stream, whose refusal would end all its watches or keep one from being cancelled. */
+    private static final int MAX_UNCONDITIONAL_REQUEST_BYTES = 2 * Limits.MAX_KEY_BYTES + 256;
+
+    private static final Metadata.Key<String> REQUIRE_LEADER_HEADER =
+            Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER);
+
+    private final LoopConnections loopConnections;
+    private final Priority priority;
+    private final boolean requiresLeader;
+    private final Reservation state;
+    private final Reservation request;
+
+    /** A unary call's response, or what a stream has sent since its buffer was last empty. */
+    private final Reservation responses;
+
+    private int maxUnsentBytes = 16 * 1024;
+    private long unsentBytes;
+    private boolean isReceiving = true;
+    private boolean isRequestRetained;
+
+    /** Throws if the budget has no room for another call. */
+    EtcdCall(ServerCall<Q, R> call, Metadata headers, LoopConnections loopConnections, Priority priority) {
+        super(call);
+        this.loopConnections = loopConnections;
+        this.priority = priority;
+        requiresLeader = isStream() && "true".equals(headers.get(REQUIRE_LEADER_HEADER));
+        state = createReservation();
+        request = createReservation();
+        responses = createReservation();
+        state.resizeOrThrow(CALL_OVERHEAD_BYTES);
+        // gRPC does not reveal the size of its buffer, but with this threshold it reports when the buffer is empty.
+        call.setOnReadyThreshold(1);
+    }
+
+    /** Returns an empty reservation with this call's priority, which the caller must close. */
+    Reservation createReservation() {
+        return loopConnections.budget.createReservation(priority);
+    }
+
+    private boolean isStream() {
+        return !getMethodDescriptor().getType().serverSendsOneMessage();
+    }
+
+    boolean isNodeStopping() {
+        return loopConnections.isStopping();
+    }
+
+    boolean isLongRunning() {
+        return priority != Priority.SHORT_CALL;
+    }
+
+    boolean requiresLeader() {
+        return requiresLeader;
+    }
+
+    /** Returns the bytes that stay reserved until the client sends or reads more. */
+    long getTransferBytes() {
+        return responses.getSizeBytes() + (isReceiving ? state.getSizeBytes() + request.getSizeBytes() : 0);
+    }
+
+    /** Throws if the budget has no room for this part of a request. */
+    void onRequestBytes(long byteCount) {
+        isReceiving = true;
+        long sizeBytes = request.getSizeBytes() + REQUEST_COPY_COUNT * byteCount;
+        if (isStream() && sizeBytes <= REQUEST_COPY_COUNT * MAX_UNCONDITIONAL_REQUEST_BYTES) {
+            request.resize(sizeBytes);
+        } else {
+            request.resizeOrThrow(sizeBytes);
+        }
+    }
+
+    void onRequestComplete() {
+        isReceiving = false;
+        if (!getMethodDescriptor().getType().clientSendsOneMessage()) {
+            request.resize(0);
+        }
+    }
+
+    /** Keeps the request reserved until {@code forwarding} completes, which a cancellation does not shorten. */
+    void retainRequestUntil(CompletableFuture<?> forwarding) {
+        isRequestRetained = true;
+        Futures.onCompletion(forwarding, _ -> request.close(), _ -> request.close());
+    }
+
+    /** Reserves {@code sizeBytes} for the next response, or throws. A unary call may repeat this while its response grows. */
+    void reserveResponse(long sizeBytes) {
+        responses.resizeOrThrow(computeReservedBytes(sizeBytes));
+    }
+
+    @Override
+    public void sendMessage(R response) {
+        unsentBytes = computeReservedBytes(((MessageLite) response).getSerializedSize());
+        responses.resize(unsentBytes);
+        super.sendMessage(response);
+    }
+
+    private long computeReservedBytes(long nextResponseBytes) {
+        return unsentBytes + nextResponseBytes + MESSAGE_OVERHEAD_BYTES;
+    }
+
+    @Override
+    public void setOnReadyThreshold(int byteCount) {
+        maxUnsentBytes = byteCount;
+    }
+
+    @Override
+    public boolean isReady() {
+        return unsentBytes < maxUnsentBytes;
+    }
+
+    /** Releases the responses if gRPC has written them all. Returns true if that has made the call ready. */
+    boolean releaseSentResponses() {
+        if (!isStream() || !super.isReady()) {
+            return false;
+        }
+        boolean wasReady = isReady();
+        unsentBytes = 0;
+        responses.resize(0);
+        return !wasReady;
+    }
+
+    /** gRPC has written or discarded everything. */
+    void onStreamClosed() {
+        state.close();
+        responses.close();
+        if (!isRequestRetained) {
+            request.close();
+        }
+    }
+}

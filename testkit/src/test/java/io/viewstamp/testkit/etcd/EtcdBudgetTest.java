@@ -1,0 +1,286 @@
+package io.viewstamp.testkit.etcd;
+
+import static io.viewstamp.testkit.etcd.BlockingEtcdClient.TIMEOUT;
+import static io.viewstamp.testkit.etcd.BlockingEtcdClient.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.HostAndPort;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.etcd.BlockingEtcdClient.WatchStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Slow, stalled and very many clients ask a small node for more memory than it has. */
+@Timeout(300)
+class EtcdBudgetTest {
+    private static final int HEAP_MEGABYTES = 128;
+    private static final int LARGE_KEY_COUNT = 5;
+    private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[900_000]);
+    private static final Etcd.RangeRequest LARGE_RANGE = Etcd.RangeRequest.newBuilder()
+            .setKey(toBytes("large/"))
+            .setRangeEnd(toBytes("large0"))
+            .build();
+    private static final String BUFFER_REFUSAL = "node n1 has exhausted its budget of buffer_bytes";
+
+    private static LocalCluster cluster;
+    private static InetSocketAddress address;
+
+    /** Connected before the other clients exhaust a budget. */
+    private static BlockingEtcdClient leaseHolder;
+
+    private static Etcd.LeaseId lease;
+    private final List<AutoCloseable> clients = new ArrayList<>();
+
+    @BeforeAll
+    static void startNode() {
+        cluster = LocalCluster.start(new ClusterOptions(1)
+                .setEtcdApi(true)
+                .setHeapMegabytes(HEAP_MEGABYTES)
+                .addJvmOptions("-XX:TieredStopAtLevel=1"));
+        HostAndPort endpoint = HostAndPort.parse(cluster.getEtcdEndpoints().getFirst());
+        address = new InetSocketAddress(endpoint.host(), endpoint.port());
+        leaseHolder = new BlockingEtcdClient(endpoint.toString(), "");
+        lease = Etcd.LeaseId.newBuilder().setId(leaseHolder.grantLease(600)).build();
+        for (int index = 0; index < LARGE_KEY_COUNT; index++) {
+            leaseHolder.put("large/" + index, LARGE_VALUE);
+        }
+    }
+
+    @AfterAll
+    static void stopNode() {
+        leaseHolder.close();
+        cluster.close();
+    }
+
+    /** The large range needs much of the budget, so it also detects a leaked reservation. */
+    @AfterEach
+    void checkRecovery() throws Exception {
+        for (AutoCloseable client : clients) {
+            client.close();
+        }
+        assertThat(cluster.getUnexpectedExits()).isEmpty();
+        waitForLargeRange();
+    }
+
+    @Test
+    void concurrentLargeReadsAndWritesAreAnsweredOrRefused() {
+        BlockingEtcdClient client = connectClient();
+        Etcd.PutRequest put = Etcd.PutRequest.newBuilder()
+                .setKey(toBytes("large/0"))
+                .setValue(LARGE_VALUE)
+                .build();
+        Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
+                .addSuccess(Etcd.RequestOp.newBuilder()
+                        .setRange(LARGE_RANGE.toBuilder().setLimit(3)))
+                .build();
+        List<CompletableFuture<Status>> calls = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            calls.add(client.openStream(EtcdMethods.RANGE, LARGE_RANGE, 1, false));
+            calls.add(client.openStream(EtcdMethods.TXN, txn, 1, false));
+            calls.add(client.openStream(EtcdMethods.PUT, put, 1, false));
+        }
+        assertSmallCallsSucceed();
+        assertThat(calls)
+                .map(CompletableFuture::join)
+                .filteredOn(status -> !status.isOk())
+                .isNotEmpty()
+                .allSatisfy(status -> assertThat(status.asException())
+                        .hasMessageContainingAll("RESOURCE_EXHAUSTED", "has exhausted its budget of"));
+    }
+
+    @Test
+    void clientsThatDoNotReadAreDisconnectedOnceOthersNeedTheirBuffers() {
+        BlockingEtcdClient stalled = connectClient();
+        List<CompletableFuture<Status>> calls = new ArrayList<>();
+        Polling.waitUntil("a refusal", TIMEOUT, () -> {
+            calls.add(stalled.openStream(EtcdMethods.RANGE, LARGE_RANGE, 0, false));
+            return calls.stream().anyMatch(CompletableFuture::isDone);
+        });
+        assertThat(calls)
+                .filteredOn(CompletableFuture::isDone)
+                .anySatisfy(call -> assertThat(call.join().getDescription()).contains(BUFFER_REFUSAL));
+        assertSmallCallsSucceed();
+        waitForLargeRange();
+    }
+
+    @Test
+    void incompleteRequestsAreRefused() {
+        int requestCount = 2 * HEAP_MEGABYTES;
+        List<String> errors = new CopyOnWriteArrayList<>();
+        Channel connection = connectHttp2();
+        for (int index = 0; index < requestCount; index++) {
+            sendIncompletePut(connection, errors);
+        }
+        assertThat(errors).hasSizeGreaterThan(requestCount / 2).allMatch(error -> error.contains(BUFFER_REFUSAL));
+        assertSmallCallsSucceed();
+    }
+
+    @Test
+    void eventsBeyondTheBudgetReachEveryWatchOnce() {
+        BlockingEtcdClient client = connectClient();
+        List<WatchStream> streams =
+                Stream.generate(client::openWatchStream).limit(30).toList();
+        for (WatchStream stream : streams) {
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder()
+                    .setKey(toBytes("large/0"))
+                    .setPrevKv(true));
+            assertThat(stream.takeResponse().getCreated()).isTrue();
+        }
+        long revision = leaseHolder.put("large/0", LARGE_VALUE);
+        for (WatchStream stream : streams) {
+            stream.requestProgress();
+        }
+        for (WatchStream stream : streams) {
+            assertThat(stream.takeResponse().getEventsList())
+                    .map(event -> event.getKv().getModRevision())
+                    .containsExactly(revision);
+            assertThat(stream.takeResponse().getWatchId())
+                    .as("the progress response")
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void watchesAndStreamsBeyondTheBudgetAreRefused() {
+        BlockingEtcdClient client = connectClient();
+        WatchStream stream = client.openWatchStream();
+        Etcd.WatchCreateRequest.Builder watch = Etcd.WatchCreateRequest.newBuilder()
+                .setKey(toBytes("k".repeat(4000)))
+                .setRangeEnd(toBytes("l".repeat(4000)));
+        Etcd.WatchResponse response;
+        do {
+            stream.createWatch(watch);
+            response = stream.takeResponse();
+        } while (!response.getCanceled());
+        assertThat(response.getCancelReason()).contains(BUFFER_REFUSAL);
+
+        CompletableFuture<Status> last = null;
+        for (int index = 0; index < 1000; index++) {
+            last = client.openStream(EtcdMethods.WATCH, Etcd.WatchRequest.getDefaultInstance(), 1, false);
+        }
+        assertThat(last.join().asException()).hasMessageContainingAll("UNAVAILABLE", BUFFER_REFUSAL);
+        assertSmallCallsSucceed();
+    }
+
+    @Test
+    void connectionBeyondTheBudgetIsToldTheReason() throws IOException {
+        Status status = Status.OK;
+        while (status.isOk()) {
+            assertThat(clients).hasSizeLessThan(10_000);
+            for (int index = 0; index < 50; index++) {
+                clients.add(new Socket(address.getAddress(), address.getPort()));
+            }
+            status = connectClient()
+                    .openStream(EtcdMethods.LEASE_LEASES, Etcd.NoFields.getDefaultInstance(), 1, false)
+                    .join();
+        }
+        assertThat(status.getDescription()).contains("node n1 has exhausted its budget of connections");
+        assertSmallCallsSucceed();
+    }
+
+    private BlockingEtcdClient connectClient() {
+        BlockingEtcdClient client =
+                new BlockingEtcdClient(cluster.getEtcdEndpoints().getFirst(), "");
+        clients.add(client);
+        return client;
+    }
+
+    private static void assertSmallCallsSucceed() {
+        assertThat(leaseHolder.call(EtcdMethods.LEASE_KEEP_ALIVE, lease).getTtlSeconds())
+                .isPositive();
+        assertThat(leaseHolder.put("small", toBytes("value"))).isPositive();
+    }
+
+    private static void waitForLargeRange() {
+        Polling.waitUntil(
+                "a large range",
+                TIMEOUT,
+                () -> leaseHolder
+                        .startCall(EtcdMethods.RANGE, LARGE_RANGE, TIMEOUT)
+                        .handle((range, error) -> error == null && range.getKvsCount() == LARGE_KEY_COUNT)
+                        .join());
+    }
+
+    private Channel connectHttp2() {
+        EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        clients.add(() -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync());
+        return new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline()
+                                .addLast(
+                                        Http2FrameCodecBuilder.forClient().build(),
+                                        new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()));
+                    }
+                })
+                .connect(address)
+                .syncUninterruptibly()
+                .channel();
+    }
+
+    /** Sends all but the last byte of a request, as a client would that stalls. */
+    private static void sendIncompletePut(Channel connection, List<String> errors) {
+        Channel stream = new Http2StreamChannelBootstrap(connection)
+                .handler(new SimpleChannelInboundHandler<Http2HeadersFrame>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, Http2HeadersFrame frame) {
+                        errors.add(String.valueOf(frame.headers().get("grpc-message")));
+                        var _ = context.close();
+                    }
+                })
+                .open()
+                .syncUninterruptibly()
+                .getNow();
+        var _ = stream.write(new DefaultHttp2HeadersFrame(new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .authority("localhost")
+                .path("/" + EtcdMethods.PUT.getFullMethodName())
+                .set("content-type", "application/grpc")
+                .set("te", "trailers")));
+        stream.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.buffer()
+                        .writeByte(0)
+                        .writeInt(LARGE_VALUE.size() + 1)
+                        .writeZero(LARGE_VALUE.size())))
+                .awaitUninterruptibly();
+    }
+}
