@@ -5,6 +5,17 @@ public final class FeatureGate {
     private FeatureGate() {}
 
     public static int getRequiredLevel(RequestOrBuilder request) {
-        return FeatureLevel.INITIAL;
+        return usesManagedShardSets(request.getWrite().getCommand()) ? 2 : FeatureLevel.INITIAL;
+    }
+
+    private static boolean usesManagedShardSets(Command command) {
+        return switch (command.getBodyCase()) {
+            case START_LEAVING_SHARD_SET, CLEAR_STUCK_MEMBER, MANAGE_SHARD_SET -> true;
+            case JOIN_SHARD_SET -> {
+                JoinShardSetRequest join = command.getJoinShardSet();
+                yield !join.getInstanceId().isEmpty() || join.hasWeight() || join.hasMaxShards();
+            }
+            default -> false;
+        };
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What the last log entry changed, for the timers and streams of the primary. */
@@ -13,6 +14,16 @@ final class Effects {
 
     /** Elections whose leader, value or release request changed. */
     Set<Election> changedElections = new LinkedHashSet<>();
+
+    /** Shards whose owner or value changed; may repeat one. */
+    final List<Election> shardsWithNewOwner = new ArrayList<>();
+
+    /** The names of the sets whose owners, count or existence may have changed. */
+    final Set<String> changedShardSets = new TreeSet<>();
+
+    /** A successor has taken over an instance id of this session. */
+    @Nullable
+    Session replacedSession;
 
     final List<Session> endedSessions = new ArrayList<>();
 
@@ -28,6 +39,9 @@ final class Effects {
             // Clearing a hash set takes time proportional to the largest size that it ever had.
             changedElections = new LinkedHashSet<>();
         }
+        shardsWithNewOwner.clear();
+        changedShardSets.clear();
+        replacedSession = null;
         endedSessions.clear();
         openedSession = null;
         addedHold = null;

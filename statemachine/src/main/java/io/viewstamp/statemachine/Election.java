@@ -3,6 +3,8 @@ package io.viewstamp.statemachine;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.ShardReleaseReason;
+import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
 import java.util.LinkedHashMap;
@@ -15,7 +17,8 @@ final class Election {
     final String name;
 
     /** Null unless this is a shard. */
-    final @Nullable ShardSet shardSet;
+    @Nullable
+    ShardSet shardSet;
 
     final int shardIndex;
 
@@ -34,6 +37,7 @@ final class Election {
     long token;
 
     boolean isReleaseRequested;
+    ShardReleaseReason releaseReason = ShardReleaseReason.SHARD_RELEASE_REASON_UNSPECIFIED;
 
     @Nullable
     Hold hold;
@@ -42,6 +46,10 @@ final class Election {
         this.name = name;
         this.shardSet = shardSet;
         this.shardIndex = shardIndex;
+    }
+
+    boolean isFree() {
+        return leader == null && hold == null;
     }
 
     boolean isLedBy(Session session) {
@@ -68,7 +76,15 @@ final class Election {
                 .setElection(name)
                 .setToken(token)
                 .setReleaseRequested(isReleaseRequested)
+                .setReleaseReason(releaseReason)
                 .build();
+    }
+
+    ShardSetInfo.Shard.Builder toShardInfo() {
+        return ShardSetInfo.Shard.newBuilder()
+                .setSessionId(leader == null ? 0 : leader.id)
+                .setToken(token)
+                .setReleaseRequested(isReleaseRequested);
     }
 
     Capture captureState() {
@@ -77,6 +93,7 @@ final class Election {
                 token,
                 hold == null ? 0 : hold.id,
                 isReleaseRequested,
+                releaseReason,
                 leader,
                 leaderValue,
                 candidates.isEmpty() ? List.of() : List.copyOf(candidates.entrySet()));
@@ -88,6 +105,7 @@ final class Election {
             long token,
             long holdId,
             boolean isReleaseRequested,
+            ShardReleaseReason releaseReason,
             @Nullable Session leader,
             ByteString leaderValue,
             List<Map.Entry<Session, ByteString>> candidates) {
@@ -96,7 +114,8 @@ final class Election {
                     .setName(name)
                     .setToken(token)
                     .setHoldId(holdId)
-                    .setReleaseRequested(isReleaseRequested);
+                    .setReleaseRequested(isReleaseRequested)
+                    .setReleaseReason(releaseReason);
             if (leader != null) {
                 state.addCandidates(toCandidateState(leader, leaderValue));
             }

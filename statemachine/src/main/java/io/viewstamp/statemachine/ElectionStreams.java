@@ -2,11 +2,11 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +34,14 @@ final class ElectionStreams {
         return new ArrayList<>(grantStreams.getStreams(session.id));
     }
 
-    void publishChanges(Collection<Election> changedElections) {
+    void publishChanges(Effects effects) {
         long revision = state.keys.getRevision();
         Map<Long, GrantsUpdate.Builder> updates = new LinkedHashMap<>();
-        for (Election election : changedElections) {
+        Session replacedSession = effects.replacedSession;
+        if (replacedSession != null) {
+            updates.put(replacedSession.id, listReplacedMemberships(replacedSession));
+        }
+        for (Election election : effects.changedElections) {
             for (LeaderStream stream : leaderStreams.getStreams(election.name)) {
                 if (stream.checkReady()) {
                     stream.sendLeader();
@@ -57,6 +61,18 @@ final class ElectionStreams {
                 }
             }
         });
+    }
+
+    private GrantsUpdate.Builder listReplacedMemberships(Session session) {
+        GrantsUpdate.Builder update = GrantsUpdate.newBuilder().setRevision(state.keys.getRevision());
+        for (ShardSet shardSet : session.shardSets.values()) {
+            if (shardSet instanceof ManagedShardSet managedSet && managedSet.getMember(session).isReplaced) {
+                update.addReplacedMemberships(ReplacedMembership.newBuilder()
+                        .setShardSet(shardSet.name)
+                        .setMemberId(managedSet.getMember(session).settings.getId()));
+            }
+        }
+        return update;
     }
 
     private final class LeaderStream extends ResponseStream {
@@ -118,7 +134,7 @@ final class ElectionStreams {
         @Override
         void catchUp() {
             Session session = state.sessions.getSession(reference);
-            GrantsUpdate.Builder update = GrantsUpdate.newBuilder().setRevision(state.keys.getRevision());
+            GrantsUpdate.Builder update = listReplacedMemberships(session);
             for (Election election : session.elections.values()) {
                 if (election.isLedBy(session)) {
                     update.addGrants(election.toGrant());

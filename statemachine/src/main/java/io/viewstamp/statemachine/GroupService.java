@@ -15,7 +15,7 @@ public interface GroupService {
 
     static boolean opensStream(Request request) {
         return switch (request.getBodyCase()) {
-            case WATCH, OBSERVE_LEADER, WATCH_GRANTS -> true;
+            case WATCH, OBSERVE_LEADER, OBSERVE_SHARD_SET, WATCH_GRANTS -> true;
             default -> false;
         };
     }

@@ -66,6 +66,7 @@ public final class NamespaceService implements GroupService {
             reads.onApplied();
         }
         pins.removePinsBefore(state.keys.getCompactRevision());
+        state.shardSets.timers.setDeadlines(context);
         if (state.effects.addedHold != null) {
             state.effects.addedHold.pollTimer(context.getNanoTime());
         }

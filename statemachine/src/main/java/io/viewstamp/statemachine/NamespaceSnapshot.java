@@ -43,7 +43,10 @@ final class NamespaceSnapshot implements Snapshot {
                 .setLifecycle(state.lifecycle)
                 .setSettings(state.settings)
                 .setQuotaBytes(state.quotaBytes);
-        headerEncoder = state.sessions.captureState().andThen(state.elections.captureState());
+        headerEncoder = state.sessions
+                .captureState()
+                .andThen(state.elections.captureState())
+                .andThen(state.shardSets.captureState());
         state.clients.captureState(builder);
         header = builder.build();
         featureLevel = state.featureLevel;
@@ -111,13 +114,14 @@ final class NamespaceSnapshot implements Snapshot {
             throw new IOException("the snapshot's lifecycle=" + header.getLifecycleValue() + " is unknown");
         }
         NamespaceState state = new NamespaceState();
-        state.featureLevel = featureLevel;
+        state.raiseFeatureLevel(featureLevel);
         state.lifecycle = header.getLifecycle();
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
         try {
             state.sessions.restoreState(header);
             state.elections.restoreState(header, state.sessions);
+            state.shardSets.restoreState(header, state.sessions);
             state.clients.restoreState(header);
         } catch (RuntimeException e) {
             // An unchecked exception would fail the storage of the whole node that receives this snapshot.

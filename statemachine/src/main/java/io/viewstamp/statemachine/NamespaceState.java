@@ -2,6 +2,7 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.CampaignRequest;
+import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
@@ -12,14 +13,15 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
-import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.format.Settings;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The replicated state of a namespace: a function of the log alone, with no access to a clock. */
@@ -28,6 +30,7 @@ final class NamespaceState {
     final KeyStore keys = new KeyStore();
     final SessionTable sessions = new SessionTable();
     final Elections elections = new Elections(effects);
+    final ShardSets shardSets = new ShardSets(effects, elections);
     final ClientTable clients = new ClientTable();
     NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
     Settings settings = Settings.getDefaultInstance();
@@ -77,7 +80,8 @@ final class NamespaceState {
                 .setLongestGrantTtlMillis(
                         lifecycle == NamespaceInfo.Lifecycle.SEALED ? GrantDelay.computeAfterSeal(this) : 0)
                 .setSuccessorDelayMillis(GrantDelay.computeWithoutSeal(this))
-                .addAllShardSets(elections.getShardSetNames())
+                .addAllShardSets(shardSets.getNames())
+                .setShardTotals(shardSets.computeTotals())
                 .build();
     }
 
@@ -93,6 +97,7 @@ final class NamespaceState {
         }
         if (entry.hasFeatureLevel()) {
             raiseFeatureLevel(entry.getFeatureLevel());
+            commitRevision();
         } else if (isActive()) {
             applyInternalEntry(opNumber, entry);
             commitRevision();
@@ -100,21 +105,29 @@ final class NamespaceState {
         return Response.getDefaultInstance();
     }
 
-    private void raiseFeatureLevel(int level) {
+    void raiseFeatureLevel(int level) {
         if (level > FeatureLevel.CURRENT) {
             throw new IllegalStateException(
                     "the group has feature_level=" + level + "; this build supports " + FeatureLevel.CURRENT);
         }
         featureLevel = Math.max(featureLevel, level);
+        if (hasFeatureLevel(2)) {
+            shardSets.enableManagedSets();
+        }
     }
 
     private void applyInternalEntry(long opNumber, LogEntry entry) {
         switch (entry.getBodyCase()) {
-            case EXPIRE_SESSIONS -> forEachSession(entry.getExpireSessions(), this::endSession);
+            case EXPIRE_SESSIONS -> forEachSession(entry.getExpireSessions(), session -> endSession(session, true));
             case RENEW_SESSIONS -> forEachSession(entry.getRenewSessions(), sessions::clearIdle);
             case MARK_SESSIONS_IDLE -> sessions.markAllIdle();
             case SERVING_CLOCK_MILLIS -> sessions.servingClockMillis = entry.getServingClockMillis();
-            case END_HOLD_ID -> elections.endHold(entry.getEndHoldId());
+            case END_HOLD_ID -> {
+                if (elections.endHold(entry.getEndHoldId())) {
+                    shardSets.onGrantsResumed();
+                }
+            }
+            case ELAPSED_TIMERS -> entry.getElapsedTimers().getIdsList().forEach(shardSets.timers::fire);
             case COMPACT_REVISION -> {
                 if (entry.getCompactRevision() > keys.getCompactRevision()) {
                     keys.compact(entry.getCompactRevision());
@@ -201,45 +214,55 @@ final class NamespaceState {
                 effects.openedSession = session;
                 result.setSession(describeSession(session, session.ttlMillis));
             }
-            case CLOSE_SESSION -> endSession(sessions.getSession(command.getCloseSession()));
-            case REVOKE_SESSION -> {
-                Session session = sessions.getSession(command.getRevokeSession());
-                elections.holdGrants(session, opNumber);
-                endSession(session);
-            }
+            case CLOSE_SESSION -> endSession(sessions.getSession(command.getCloseSession()), false);
+            case REVOKE_SESSION -> revokeSessions(List.of(sessions.getSession(command.getRevokeSession())), opNumber);
             case CAMPAIGN -> {
                 CampaignRequest request = command.getCampaign();
                 elections.campaign(
                         request.getElection(), sessions.getSession(request.getSession()), request.getValue());
             }
-            case RESIGN -> {
-                ResignRequest request = command.getResign();
-                elections.resign(request.getElection(), sessions.getSession(request.getSession()), request.getToken());
-            }
+            case RESIGN ->
+                elections.resign(
+                        command.getResign(),
+                        sessions.getSession(command.getResign().getSession()));
             case PROCLAIM ->
                 elections.proclaim(
                         command.getProclaim().getFence(), command.getProclaim().getValue());
             case JOIN_SHARD_SET -> {
                 JoinShardSetRequest request = command.getJoinShardSet();
-                elections.joinShardSet(request, sessions.getSession(request.getSession()));
+                ShardMembershipInfo membership = shardSets.join(
+                        request, sessions.getSession(request.getSession()), opNumber, entry.getPreferenceSeed());
+                if (membership != null) {
+                    result.setMembership(membership);
+                }
             }
             case LEAVE_SHARD_SET -> {
                 LeaveShardSetRequest request = command.getLeaveShardSet();
-                elections.leaveShardSet(request.getShardSet(), sessions.getSession(request.getSession()));
+                shardSets.leave(request.getShardSet(), sessions.getSession(request.getSession()));
             }
+            case START_LEAVING_SHARD_SET -> {
+                LeaveShardSetRequest request = command.getStartLeavingShardSet();
+                shardSets.startLeaving(request.getShardSet(), sessions.getSession(request.getSession()));
+            }
+            case CLEAR_STUCK_MEMBER -> {
+                ClearStuckMemberRequest request = command.getClearStuckMember();
+                shardSets.clearStuckMember(request.getShardSet(), sessions.getSession(request.getSession()));
+            }
+            case MANAGE_SHARD_SET -> revokeSessions(shardSets.manage(command.getManageShardSet()), opNumber);
             case IMPORT_KEYS -> importKeys(command.getImportKeys());
             case ACTIVATE -> activate(opNumber, command.getActivate(), entry.getSettings());
             case SEAL -> {
                 lifecycle = NamespaceInfo.Lifecycle.SEALED;
                 result.setNamespaceInfo(getInfo());
             }
-            case START_LEAVING_SHARD_SET, CLEAR_STUCK_MEMBER, MANAGE_SHARD_SET, BODY_NOT_SET ->
+            case BODY_NOT_SET ->
                 throw new IllegalStateException("the command at opNumber=" + opNumber + " has no known body");
         }
     }
 
     private void commitRevision() {
         elections.updateGrants(keys.getRevision() + 1);
+        shardSets.updateGrants(keys.getRevision() + 1);
         effects.keyChangeCount = keys.commit(!effects.changedElections.isEmpty());
     }
 
@@ -252,8 +275,14 @@ final class NamespaceState {
                 .setRevision(keys.getRevision());
     }
 
-    private void endSession(Session session) {
+    private void revokeSessions(List<Session> revokedSessions, long opNumber) {
+        elections.holdGrants(revokedSessions, opNumber);
+        revokedSessions.forEach(session -> endSession(session, false));
+    }
+
+    private void endSession(Session session, boolean isExpired) {
         keys.deleteSessionKeys(session.id);
+        shardSets.removeSession(session, isExpired);
         elections.removeSession(session);
         sessions.removeSession(session);
         effects.endedSessions.add(session);

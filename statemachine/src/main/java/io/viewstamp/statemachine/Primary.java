@@ -3,6 +3,7 @@ package io.viewstamp.statemachine;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RenewSessionsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -31,6 +32,7 @@ final class Primary {
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
     private final Compactor compactor;
+    private final LoggedTimerQueue timerQueue;
     private final FeatureUpgrade upgrade;
     private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
     private final Runnable confirmationAction = this::answerOldestRequest;
@@ -49,6 +51,7 @@ final class Primary {
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state.sessions, clock, log);
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
+        this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.lastProbeMillis = clock.getMillis();
     }
@@ -77,6 +80,9 @@ final class Primary {
         FeatureUpgrade.checkRequest(request, upgrade.getLoggedLevel(), context);
         Command command = request.getWrite().getCommand();
         LogEntry.Builder entry = LogEntry.newBuilder().setWrite(request.getWrite());
+        if (command.hasJoinShardSet() && upgrade.getLoggedLevel() > FeatureLevel.INITIAL) {
+            entry.setPreferenceSeed(context.getRoute().getGroupId());
+        }
         if (command.hasActivate()) {
             entry.setSettings(Settings.newBuilder()
                     .setMaxClientCount(options.maxClientCount())
@@ -184,6 +190,7 @@ final class Primary {
         compactor.tick(context.getHistoryLimits());
         sessionTimers.logClockIfDue();
         endElapsedHolds();
+        timerQueue.tick();
         // Probes bound the part of an outage that counts against sessions.
         long nowMillis = clock.getMillis();
         long intervalMillis = sessionTimers.getShortestTtlMillis() / 4;

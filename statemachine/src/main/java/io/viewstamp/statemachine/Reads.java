@@ -1,7 +1,7 @@
 package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.ListSessionsResponse;
+import io.viewstamp.protocol.ListShardSetsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import java.util.ArrayDeque;
@@ -98,7 +98,7 @@ final class Reads {
             case RANGE ->
                 !request.getRange().getRangeEnd().isEmpty()
                         || request.getRange().getRevision() != 0;
-            case READ_TXN, GET_SHARD_SET, GET_SESSION, LIST_SESSIONS -> true;
+            case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, GET_SESSION, LIST_SESSIONS -> true;
             default -> false;
         };
     }
@@ -137,15 +137,15 @@ final class Reads {
                 response.setLeader(
                         state.elections.getLeaderInfo(request.getGetLeader().getElection(), revision));
             case GET_SHARD_SET ->
-                response.setGetShardSet(state.elections
+                response.setGetShardSet(state.shardSets
                         .getShardSet(request.getGetShardSet().getShardSet())
                         .toInfo(revision));
-            case LIST_SESSIONS -> {
-                ListSessionsResponse.Builder list =
-                        ListSessionsResponse.newBuilder().setRevision(revision);
-                state.sessions.getSessions().forEach(session -> list.addSessionIds(session.id));
-                yield response.setListSessions(list);
-            }
+            case LIST_SHARD_SETS ->
+                response.setListShardSets(ListShardSetsResponse.newBuilder()
+                        .setRevision(revision)
+                        .addAllShardSets(state.shardSets.getSummaries()));
+            case LIST_SESSIONS ->
+                response.setListSessions(SessionLister.listSessions(state, request.getListSessions()));
             default -> throw new IllegalArgumentException("body=" + request.getBodyCase() + " is not a read");
         };
     }

@@ -20,7 +20,6 @@ import java.util.List;
 final class RequestValidator {
     static final int MAX_NAME_CHARS = 1024;
     static final int MAX_CANDIDATE_VALUE_BYTES = 4096;
-    static final int MAX_SHARD_COUNT = 65_536;
     static final int MAX_TXN_DEPTH = 16;
 
     /** The limit of etcd. */
@@ -55,10 +54,14 @@ final class RequestValidator {
             case GET_LEADER -> validateElectionName(request.getGetLeader().getElection());
             case OBSERVE_LEADER ->
                 validateElectionName(request.getObserveLeader().getElection());
-            case GET_SHARD_SET -> validateShardSetName(request.getGetShardSet().getShardSet());
+            case GET_SHARD_SET ->
+                ShardRequestValidator.validateName(request.getGetShardSet().getShardSet());
+            case OBSERVE_SHARD_SET ->
+                ShardRequestValidator.validateName(request.getObserveShardSet().getShardSet());
             case RENEW_SESSIONS,
                     GET_SESSION,
                     LIST_SESSIONS,
+                    LIST_SHARD_SETS,
                     WATCH_GRANTS,
                     CANCEL_STREAM,
                     REQUEST_PROGRESS,
@@ -107,17 +110,15 @@ final class RequestValidator {
                 validateElectionName(command.getProclaim().getFence().getElection());
                 validateCandidateValue(command.getProclaim().getValue());
             }
-            case JOIN_SHARD_SET -> {
-                validateShardSetName(command.getJoinShardSet().getShardSet());
-                checkBounds(
-                        "shard_count",
-                        Integer.toUnsignedLong(command.getJoinShardSet().getShardCount()),
-                        1,
-                        MAX_SHARD_COUNT);
-                validateCandidateValue(command.getJoinShardSet().getValue());
-            }
+            case JOIN_SHARD_SET -> ShardRequestValidator.validateJoin(command.getJoinShardSet());
             case LEAVE_SHARD_SET ->
-                validateShardSetName(command.getLeaveShardSet().getShardSet());
+                ShardRequestValidator.validateName(command.getLeaveShardSet().getShardSet());
+            case START_LEAVING_SHARD_SET ->
+                ShardRequestValidator.validateName(
+                        command.getStartLeavingShardSet().getShardSet());
+            case CLEAR_STUCK_MEMBER ->
+                ShardRequestValidator.validateName(command.getClearStuckMember().getShardSet());
+            case MANAGE_SHARD_SET -> ShardRequestValidator.validateOperation(command.getManageShardSet());
             case COMPACT -> checkBounds("revision", command.getCompact().getRevision(), 0, Long.MAX_VALUE);
             case IMPORT_KEYS ->
                 command.getImportKeys().getKeyValuesList().forEach(RequestValidator::validateImportedKey);
@@ -128,8 +129,7 @@ final class RequestValidator {
                 checkBounds("quota_bytes", command.getActivate().getQuotaBytes(), 0, Long.MAX_VALUE);
             }
             case REGISTER_CLIENT, UNREGISTER_CLIENT, CLOSE_SESSION, REVOKE_SESSION, SEAL -> {}
-            case START_LEAVING_SHARD_SET, CLEAR_STUCK_MEMBER, MANAGE_SHARD_SET, BODY_NOT_SET ->
-                throw newInvalidArgument("command has no known body");
+            case BODY_NOT_SET -> throw newInvalidArgument("command has no known body");
         }
     }
 
@@ -264,12 +264,7 @@ final class RequestValidator {
         checkBounds("election name length", name.length(), 1, MAX_NAME_CHARS);
     }
 
-    private static void validateShardSetName(String name) {
-        // Reserves characters for the suffix that makes the name of a shard.
-        checkBounds("shard_set name length", name.length(), 1, MAX_NAME_CHARS - "/65535".length());
-    }
-
-    private static void validateCandidateValue(ByteString value) {
+    static void validateCandidateValue(ByteString value) {
         checkLimit("value size in bytes", value.size(), MAX_CANDIDATE_VALUE_BYTES);
     }
 
@@ -280,7 +275,7 @@ final class RequestValidator {
         }
     }
 
-    private static void checkBounds(String name, long value, long min, long max) {
+    static void checkBounds(String name, long value, long min, long max) {
         if (value < min || value > max) {
             throw newInvalidArgument(name + "=" + value + " is outside [" + min + ", " + max + "]");
         }

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.Limits;
+import java.util.List;
 import java.util.TreeMap;
 
 /** The replicated state of one session. Its deadline is not replicated; see {@link SessionTimers}. */
@@ -29,6 +30,13 @@ final class Session {
     long getLockWaitMillis() {
         // A longer TTL expires data, such as Kubernetes events after an hour; waiting for it would be an outage.
         return ttlMillis <= Limits.MAX_LOCK_TTL_MILLIS ? ttlMillis : Limits.MAX_CANDIDATE_TTL_MILLIS;
+    }
+
+    List<Election> getOwnedShards(ShardSet shardSet) {
+        // The character 0 follows the slash.
+        return elections.subMap(shardSet.name + "/", shardSet.name + "0").values().stream()
+                .filter(election -> shardSet.equals(election.shardSet))
+                .toList();
     }
 
     boolean isIdle() {

@@ -21,6 +21,7 @@ final class StreamTable {
     private final NamespaceState state;
     private final Watches watches;
     private final ElectionStreams electionStreams;
+    private final ShardOwnerStreams ownerStreams;
     private final Map<Caller, Map<Long, ResponseStream>> streamsByCaller = new LinkedHashMap<>();
 
     /** Streams that are behind and whose caller was writable, in round-robin order. */
@@ -33,6 +34,7 @@ final class StreamTable {
         this.state = state;
         this.watches = new Watches(context, state, pins);
         this.electionStreams = new ElectionStreams(state);
+        this.ownerStreams = new ShardOwnerStreams(state);
         this.catchUpSlicer = new TimeSlicer<>(context, catchUpQueue, this::runCatchUpStep);
     }
 
@@ -53,6 +55,7 @@ final class StreamTable {
         ResponseStream stream = switch (request.getBodyCase()) {
             case WATCH -> watches.createWatch(request, caller);
             case OBSERVE_LEADER -> electionStreams.createLeaderStream(request, caller);
+            case OBSERVE_SHARD_SET -> ownerStreams.createStream(request, caller);
             case WATCH_GRANTS -> electionStreams.createGrantStream(request, caller);
             default -> throw new IllegalArgumentException("body=" + request.getBodyCase() + " opens no stream");
         };
@@ -153,8 +156,11 @@ final class StreamTable {
         if (effects.keyChangeCount > 0) {
             watches.publishChanges(effects.keyChangeCount);
         }
-        if (!effects.changedElections.isEmpty()) {
-            electionStreams.publishChanges(effects.changedElections);
+        if (!effects.changedElections.isEmpty() || effects.replacedSession != null) {
+            electionStreams.publishChanges(effects);
+        }
+        if (!effects.changedShardSets.isEmpty()) {
+            ownerStreams.publishChanges(effects);
         }
         for (Session session : effects.endedSessions) {
             for (ResponseStream stream : electionStreams.getGrantStreams(session)) {

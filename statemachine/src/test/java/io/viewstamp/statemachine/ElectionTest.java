@@ -111,6 +111,8 @@ class ElectionTest {
     void successorOfARevokedLeaderWaitsAFullTtlAcrossViewChanges(boolean restoreFromSnapshot) throws IOException {
         long token = group.execute(campaign("e", shortSessionId)).getLeader().getToken();
         group.execute(joinShardSet("s", 1, shortSessionId));
+        group.advanceTime(100);
+        assertThat(group.getLeader("s/0").getSessionId()).isEqualTo(shortSessionId);
         group.execute(revokeSession(shortSessionId));
         assertThat(group.tryRenew(shortSessionId)).isFalse();
         assertThat(group.getFailureCode(put("k", "v").setFence(toFence("e", token))))

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.ShardSetInfo;
 import java.io.IOException;
@@ -26,17 +27,34 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** What holds at every feature level. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureLevel.INITIAL, FeatureLevel.CURRENT})
 class ShardSetTest {
     private static final String NAME = "loads";
 
-    private final TestGroup group = TestGroup.createActive();
+    private final TestGroup group;
+    private final long batchMillis;
+
+    ShardSetTest(int featureLevel) {
+        boolean isInitial = featureLevel == FeatureLevel.INITIAL;
+        group = isInitial ? TestGroup.createActiveAtInitialLevel() : TestGroup.createActive();
+        batchMillis = isInitial ? 0 : TestFleet.BATCH_MILLIS;
+    }
 
     private long addMember(int shardCount) {
         long sessionId = group.openSession(60_000);
         group.execute(joinShardSet(NAME, shardCount, sessionId));
+        return sessionId;
+    }
+
+    private long addMemberAndEndBatch(int shardCount) {
+        long sessionId = addMember(shardCount);
+        group.advanceTime(batchMillis);
         return sessionId;
     }
 
@@ -74,9 +92,9 @@ class ShardSetTest {
 
     @Test
     void newMemberReceivesItsShareOnlyAfterTheReleases() {
-        TestCaller grants = group.openStream(watchGrants(addMember(100)));
+        TestCaller grants = group.openStream(watchGrants(addMemberAndEndBatch(100)));
         for (int memberCount = 2; memberCount <= 12; memberCount++) {
-            long sessionId = addMember(100);
+            long sessionId = addMemberAndEndBatch(100);
             assertThat(group.getShardSet(NAME).getShardsList()).noneMatch(shard -> shard.getSessionId() == sessionId);
             assertThat(releaseShards()).isEqualTo(100 / memberCount);
             assertEvenSpread();
@@ -115,12 +133,13 @@ class ShardSetTest {
         assertThat(group.getFailureCode(joinOther)).isEqualTo(FailureCode.LIMIT_EXCEEDED);
         group.execute(leaveShardSet(NAME, secondId));
         group.execute(joinOther);
+        group.advanceTime(batchMillis);
         assertThat(group.getShardSet("other").getShardsList()).allMatch(shard -> shard.getSessionId() == firstId);
     }
 
     @Test
     void shardsAndPlainElectionsCannotShareAName() {
-        long sessionId = addMember(2);
+        long sessionId = addMemberAndEndBatch(2);
         assertThat(group.getFailureCode(campaign(NAME + "/1", sessionId))).isEqualTo(FailureCode.INVALID_ARGUMENT);
         assertThat(group.getFailureCode(joinShardSet(NAME, 3, sessionId))).isEqualTo(FailureCode.INVALID_ARGUMENT);
         group.execute(put("k", "v")
@@ -137,6 +156,7 @@ class ShardSetTest {
         for (int index = 0; index < 9000; index++) {
             addMember(shardCount);
         }
+        group.advanceTime(batchMillis);
         releaseShards();
         assertEvenSpread();
         group.restoreBackup();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.GetLeaderRequest;
 import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.GetShardSetRequest;
@@ -40,6 +41,8 @@ final class TestGroup implements ServiceContext {
     long nowMillis = -123_456;
     boolean isLogFull;
     HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
+    long groupId;
+    int supportedFeatureLevel = FeatureLevel.CURRENT;
 
     TestGroup(NamespaceOptions options) {
         this.options = options;
@@ -47,6 +50,13 @@ final class TestGroup implements ServiceContext {
         // The backup's own options must have no influence on its state.
         backup = NamespaceService.create(this);
         primary.startServing();
+    }
+
+    static TestGroup createActiveAtInitialLevel() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = FeatureLevel.INITIAL;
+        group.execute(activate(1, 0, 0));
+        return group;
     }
 
     static TestGroup createActive() {
@@ -97,7 +107,12 @@ final class TestGroup implements ServiceContext {
 
     @Override
     public Route getRoute() {
-        return Route.newBuilder().setPrimary("successor").build();
+        return Route.newBuilder().setGroupId(groupId).setPrimary("successor").build();
+    }
+
+    @Override
+    public int getSupportedFeatureLevel() {
+        return supportedFeatureLevel;
     }
 
     @Override

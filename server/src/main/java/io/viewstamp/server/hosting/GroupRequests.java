@@ -121,7 +121,7 @@ final class GroupRequests {
         updateIteration();
         activeCallerCount += caller.markActive(iterationNumber) ? 1 : 0;
         boolean admitted = switch (request.getBodyCase()) {
-            case WATCH, OBSERVE_LEADER, WATCH_GRANTS -> caller.tryOpenStream(requestId);
+            case WATCH, OBSERVE_LEADER, OBSERVE_SHARD_SET, WATCH_GRANTS -> caller.tryOpenStream(requestId);
             case WRITE -> caller.tryOpenWrite(requestId, weight, request.getWrite());
             default -> caller.tryOpenRequest(requestId, weight, AdmissionControl.isRenewal(request));
         };

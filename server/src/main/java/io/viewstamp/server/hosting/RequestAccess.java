@@ -29,7 +29,11 @@ final class RequestAccess {
     /** Returns false if the answer does not depend on the group's namespace, and is yes. */
     boolean needsGroupCheck(Request request) {
         // Stream control affects only a stream of this connection, which was checked when it opened.
-        return !mayUseAllGroups && !GroupRequests.isStreamControl(request);
+        return (!mayUseAllGroups || isOperatorCommand(request)) && !GroupRequests.isStreamControl(request);
+    }
+
+    private static boolean isOperatorCommand(Request request) {
+        return request.getWrite().getCommand().hasManageShardSet();
     }
 
     /** {@code namespace} is the name that the cluster has published for the request's group id. */
@@ -42,12 +46,14 @@ final class RequestAccess {
                     LIST_SESSIONS,
                     GET_LEADER,
                     GET_SHARD_SET,
+                    LIST_SHARD_SETS,
                     WATCH,
                     OBSERVE_LEADER,
+                    OBSERVE_SHARD_SET,
                     WATCH_GRANTS,
                     GET_NAMESPACE_INFO,
                     LOCATE_PRIMARY -> Right.READ;
-            default -> Right.WRITE;
+            default -> isOperatorCommand(request) ? Right.ADMIN : Right.WRITE;
         };
         if (principal.hasRight(namespace, required)) {
             return null;

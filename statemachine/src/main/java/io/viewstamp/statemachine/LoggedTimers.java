@@ -1,0 +1,98 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.statemachine.format.TimerState;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timers of the replicated state. Execution reads no clock: a timer elapses when a log entry names it, and {@link
+ * LoggedTimerQueue} appends that entry on the primary.
+ */
+final class LoggedTimers {
+    static final class Timer {
+        final long id;
+        private final long durationMillis;
+        private final Runnable action;
+
+        /** Not replicated. Each replica counts from its own execution, so a view change does not restart the timer. */
+        long deadlineNanos;
+
+        private Timer(long id, long durationMillis, Runnable action) {
+            this.id = id;
+            this.durationMillis = durationMillis;
+            this.action = action;
+        }
+    }
+
+    private final TreeMap<Long, Timer> timers = new TreeMap<>();
+    long lastId;
+
+    /** Not replicated: the timers up to this id have their deadline. */
+    private long lastScheduledId;
+
+    Timer start(long durationMillis, Runnable action) {
+        Timer timer = new Timer(++lastId, durationMillis, action);
+        timers.put(timer.id, timer);
+        return timer;
+    }
+
+    void cancel(@Nullable Timer timer) {
+        if (timer != null) {
+            timers.remove(timer.id);
+        }
+    }
+
+    /** Runs the action of a timer, unless it was cancelled after the primary had appended its entry. */
+    void fire(long id) {
+        Timer timer = timers.remove(id);
+        if (timer != null) {
+            timer.action.run();
+        }
+    }
+
+    boolean isRunning(Timer timer) {
+        return timers.containsKey(timer.id);
+    }
+
+    int getRunningCount() {
+        return timers.size();
+    }
+
+    Collection<Timer> getTimersAfter(long id) {
+        return timers.tailMap(id, false).values();
+    }
+
+    /** Gives every new timer its deadline on this replica's clock. */
+    void setDeadlines(ServiceContext context) {
+        if (lastScheduledId != lastId) {
+            long nowNanos = context.getNanoTime();
+            for (Timer timer : getTimersAfter(lastScheduledId)) {
+                timer.deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timer.durationMillis);
+            }
+            lastScheduledId = lastId;
+        }
+    }
+
+    static TimerState encodeTimer(@Nullable Timer timer) {
+        return timer == null
+                ? TimerState.getDefaultInstance()
+                : TimerState.newBuilder()
+                        .setId(timer.id)
+                        .setDurationMillis(timer.durationMillis)
+                        .build();
+    }
+
+    @Nullable
+    Timer restoreTimer(TimerState state, Runnable action) {
+        if (state.getId() == 0) {
+            return null;
+        }
+        Timer timer = new Timer(state.getId(), state.getDurationMillis(), action);
+        if (timer.id < 0 || timer.id > lastId || timers.put(timer.id, timer) != null) {
+            throw new IllegalArgumentException("timer id=" + timer.id + " is repeated or outside [1, " + lastId + "]");
+        }
+        return timer;
+    }
+}

@@ -1,0 +1,40 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.statemachine.format.MemberSettings;
+import org.jspecify.annotations.Nullable;
+
+/** One session's membership in a {@link ManagedShardSet}. */
+final class ShardMember {
+    final Session session;
+
+    final MemberSettings settings;
+
+    /** Null once the member is leaving or replaced. It then only releases what it still owns. */
+    @Nullable
+    Worker worker;
+
+    boolean isReplaced;
+
+    /** The client has resigned a shard whose work had not stopped. */
+    boolean hasTimedOutRelease;
+
+    int ownedShardCount;
+    int stuckShardCount;
+
+    ShardMember(Session session, MemberSettings settings) {
+        this.session = session;
+        this.settings = settings;
+    }
+
+    boolean isStuck() {
+        return hasTimedOutRelease || stuckShardCount > 0;
+    }
+
+    ShardMembershipInfo toMembershipInfo() {
+        return ShardMembershipInfo.newBuilder()
+                .setMemberId(settings.getId())
+                .setIncarnation(settings.getIncarnation())
+                .build();
+    }
+}
