@@ -2,11 +2,14 @@ package example;
 
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.OutcomeUnknownException;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.SessionEndedException;
 import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.UnavailableException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
@@ -21,12 +24,13 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Owns a fair share of a shard set, through the native client. See the README of the examples. */
 public final class ShardWorker implements ShardListener {
-    private static final long STEP_INTERVAL_MILLIS = 250;
+    private static final long STEP_INTERVAL_MILLIS = 500;
 
     private final Namespace namespace;
     private final String workerName;
     private final String setName;
-    private final Map<Integer, Long> tokensByShard = new ConcurrentHashMap<>();
+    private final Map<Integer, ShardTask> tasksByShard = new ConcurrentHashMap<>();
+    private boolean isReplaced;
 
     private ShardWorker(Namespace namespace, String workerName, String setName) {
         this.namespace = namespace;
@@ -47,7 +51,7 @@ public final class ShardWorker implements ShardListener {
         // Closing releases the shards, so that other workers get them without waiting for the TTL.
         Runtime.getRuntime().addShutdownHook(new Thread(client::close));
         ShardWorker worker = new ShardWorker(client.getNamespace("default"), args[1], setName);
-        while (true) {
+        while (!worker.isReplaced) {
             try {
                 worker.runSession(shardCount, ttl);
             } catch (UnavailableException | OutcomeUnknownException | SessionEndedException e) {
@@ -71,40 +75,60 @@ public final class ShardWorker implements ShardListener {
 
     private void runSession(int shardCount, Duration ttl) throws InterruptedException {
         try (Session session = namespace.openSession(ttl)) {
-            session.joinShardSet(setName, shardCount, workerName, this);
-            while (session.isOpen()) {
-                tokensByShard.keySet().forEach(this::processShard);
+            // A new process with the same instance id takes over exactly this one's shards.
+            ShardOptions options = ShardOptions.defaults().withInstanceId(workerName);
+            ShardMembership membership = session.joinShardSet(setName, shardCount, workerName, options, this);
+            while (session.isOpen() && !membership.isReplaced()) {
+                tasksByShard.values().forEach(task -> task.runStep(membership));
                 Thread.sleep(STEP_INTERVAL_MILLIS);
             }
+            isReplaced = membership.isReplaced();
         }
     }
 
     @Override
     public void onAcquired(int shard, long token) {
-        tokensByShard.put(shard, token);
         System.out.println("acquired shard=" + shard + " token=" + token);
+        tasksByShard.put(shard, new ShardTask(shard, token));
     }
 
-    /** Synchronized with the work: the shard moves only after this method has returned. */
+    /** In a handoff, the shard moves only after this method has returned. */
     @Override
-    public synchronized void onReleased(int shard) {
-        tokensByShard.remove(shard);
-        System.out.println("released shard=" + shard);
+    public void onReleased(int shard, LossReason reason) {
+        tasksByShard.remove(shard).stopWork();
+        System.out.println("released shard=" + shard + " reason=" + (reason.isHandoff() ? "handoff" : "lost"));
     }
 
-    /** Replace this with real work. Pass the token to every other system that the work changes. */
-    private synchronized void processShard(int shard) {
-        Long token = tokensByShard.get(shard);
-        if (token == null) {
-            return;
+    private final class ShardTask {
+        private final int shard;
+        private final long token;
+        private boolean isStopped;
+
+        ShardTask(int shard, long token) {
+            this.shard = shard;
+            this.token = token;
         }
-        try {
-            namespace
-                    .withFence(FencingToken.forShard(setName, shard, token))
-                    .put(setName + "/progress/" + shard, workerName + " " + token);
-        } catch (ViewstampException e) {
-            // After a FencedException the shard has another owner, and onReleased follows.
-            System.err.println("shard=" + shard + " made no confirmed progress: " + e);
+
+        /** Waits for a step in progress. */
+        synchronized void stopWork() {
+            isStopped = true;
+        }
+
+        /** Replace this with real work. Pass the token to every other system that the work changes. */
+        synchronized void runStep(ShardMembership membership) {
+            // After a pause of this process, isOwner is false even before onReleased has run.
+            if (isStopped || !membership.isOwner(shard)) {
+                return;
+            }
+            System.out.println("working shard=" + shard + " token=" + token);
+            try {
+                namespace
+                        .withFence(FencingToken.forShard(setName, shard, token))
+                        .put(setName + "/progress/" + shard, workerName + " " + token);
+            } catch (ViewstampException e) {
+                // After a FencedException the shard has another owner, and onReleased follows.
+                System.err.println("shard=" + shard + " made no confirmed progress: " + e);
+            }
         }
     }
 }

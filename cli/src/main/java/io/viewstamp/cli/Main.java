@@ -14,7 +14,8 @@ import io.viewstamp.cli.command.RootCommand;
 import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.cli.election.ElectCommand;
 import io.viewstamp.cli.election.LeaderCommand;
-import io.viewstamp.cli.election.ShardsCommands;
+import io.viewstamp.cli.shards.ShardsCommands;
+import io.viewstamp.cli.shards.SessionCommands;
 import io.viewstamp.cli.keys.CasCommand;
 import io.viewstamp.cli.keys.DeleteCommand;
 import io.viewstamp.cli.keys.GetCommand;
@@ -57,6 +58,7 @@ public final class Main {
             ElectCommand.class,
             LeaderCommand.class,
             ShardsCommands.class,
+            SessionCommands.class,
             BackupCommand.class,
             RestoreCommand.class,
             CertificatesCommand.class,

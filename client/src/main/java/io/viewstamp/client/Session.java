@@ -19,6 +19,12 @@ public interface Session extends AutoCloseable {
     /** True until the session is closed or known to have ended. */
     boolean isOpen();
 
+    /**
+     * Returns the {@link System#nanoTime} at which this session's grants are lost unless a renewal extends it. Unlike
+     * {@link Leadership#getDeadlineNanos}, it also applies during a handoff.
+     */
+    long getDeadlineNanos();
+
     /** Completes normally after a close, and with a {@link SessionEndedException} after any other end. */
     CompletableFuture<Void> whenEnded();
 

@@ -1,5 +1,7 @@
 package io.viewstamp.cli.command;
 
+import io.viewstamp.client.ClientBuilder;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.channel.EventLoopGroup;
@@ -78,9 +80,14 @@ public abstract class ClientCommand extends BaseCommand {
         }
     }
 
+    /** A command may override this to change the client's settings. */
+    protected ClientBuilder createClientBuilder() {
+        return ViewstampClient.builder();
+    }
+
     private int runWithClient(EventLoopGroup loops) throws InterruptedException {
         ViewstampClient client = credentials
-                .configureClient(ViewstampClient.builder(), getTerminal().environment())
+                .configureClient(createClientBuilder(), getTerminal().environment())
                 .endpoints(getEndpoints())
                 .timeout(getTimeout(DEFAULT_TIMEOUT))
                 .eventLoopGroup(loops)

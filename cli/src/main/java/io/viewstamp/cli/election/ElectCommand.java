@@ -1,5 +1,7 @@
 package io.viewstamp.cli.election;
 
+import io.viewstamp.cli.command.Durations;
+
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
@@ -66,10 +68,7 @@ public final class ElectCommand extends ClientCommand {
 
     @Override
     protected int run(ViewstampClient client) throws InterruptedException {
-        if (ttl.toMillis() < Limits.MIN_SESSION_TTL_MILLIS || ttl.toMillis() > Limits.MAX_CANDIDATE_TTL_MILLIS) {
-            throw CommandException.ofUsage("--ttl " + ttl.toMillis() + "ms is not between "
-                    + Limits.MIN_SESSION_TTL_MILLIS + "ms and " + Limits.MAX_CANDIDATE_TTL_MILLIS + "ms");
-        }
+        Durations.checkRange("--ttl", ttl, Limits.MIN_SESSION_TTL_MILLIS, Limits.MAX_CANDIDATE_TTL_MILLIS);
         String leaderValue = value != null ? value : describeProcess();
         FORWARDED_SIGNALS.forEach(signal -> signal.setHandler(() -> forwardSignal(signal)));
         // Closing the client closes the session, which withdraws the candidacy.

@@ -1,4 +1,4 @@
-/** Commands for elections and shard sets. They run on the main thread; signal handlers have their own threads. */
+/** Commands for elections. They run on the main thread; signal handlers have their own threads. */
 @NullMarked
 package io.viewstamp.cli.election;
 

@@ -1,5 +1,9 @@
 package io.viewstamp.cli.process;
 
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.ProcessBuilder.Redirect;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -43,13 +47,24 @@ public final class GuardedProcess {
     /** Starts the command with this JVM's standard streams. deadlineNanos is a {@link System#nanoTime} value. */
     public static GuardedProcess start(List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
             throws InterruptedException {
+        return start(command, addedEnvironment, deadlineNanos, Redirect.INHERIT);
+    }
+
+    /** Starts the command with pipes as its standard input and output, and with this JVM's standard error. */
+    public static GuardedProcess startWithPipes(List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
+            throws InterruptedException {
+        return start(command, addedEnvironment, deadlineNanos, Redirect.PIPE);
+    }
+
+    private static GuardedProcess start(List<String> command, Map<String, String> addedEnvironment, long deadlineNanos, Redirect inputAndOutput)
+            throws InterruptedException {
         if (!Libc.becomeSubreaper()) {
             throw new IllegalStateException("prctl(PR_SET_CHILD_SUBREAPER) failed");
         }
         long marker = new SecureRandom().nextLong(MIN_MARKER, 2 * MIN_MARKER);
         ProcessBuilder builder = new ProcessBuilder(
                         "setsid", "bash", "-c", START_SCRIPT, "viewstamp", Long.toString(marker))
-                .inheritIO();
+                .redirectInput(inputAndOutput).redirectOutput(inputAndOutput).redirectError(Redirect.INHERIT);
         builder.command().addAll(command);
         ProcessLocale.restoreCallerLocale(builder.environment());
         builder.environment().putAll(addedEnvironment);
@@ -68,6 +83,14 @@ public final class GuardedProcess {
             }
             throw new UncheckedIOException("cannot start " + command.getFirst(), e);
         }
+    }
+
+    public OutputStream getInputPipe() {
+        return process.getOutputStream();
+    }
+
+    public InputStream getOutputPipe() {
+        return process.getInputStream();
     }
 
     /** Moves the deadline, unless it has already passed. */

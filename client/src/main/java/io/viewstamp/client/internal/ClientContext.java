@@ -54,6 +54,11 @@ final class ClientContext {
         return core.getNowNanos();
     }
 
+    /** Converts a value of {@link #getNowNanos} to one of {@link System#nanoTime}. */
+    long toSystemNanos(long timeNanos) {
+        return core.getLoop().toSystemNanos(core.toLoopNanos(timeNanos));
+    }
+
     void runOnLoop(Runnable task) {
         core.getLoop().execute(task);
     }

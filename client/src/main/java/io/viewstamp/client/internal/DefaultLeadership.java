@@ -76,10 +76,8 @@ final class DefaultLeadership implements Leadership {
 
     @Override
     public long getDeadlineNanos() {
-        long deadlineNanos = session.getDeadlineNanos();
-        long loopNanos = context.getCore()
-                .toLoopNanos(isLeader() ? deadlineNanos : getLoss().timeNanos());
-        return context.getCore().getLoop().toSystemNanos(loopNanos);
+        long deadlineNanos = session.getCoreDeadlineNanos();
+        return context.toSystemNanos(isLeader() ? deadlineNanos : getLoss().timeNanos());
     }
 
     @Override
@@ -149,7 +147,7 @@ final class DefaultLeadership implements Leadership {
     private boolean recordLoss(LossReason reason) {
         return loss.get() == null
                 && loss.compareAndSet(
-                        null, new Loss(reason, Math.min(context.getNowNanos(), session.getDeadlineNanos())));
+                        null, new Loss(reason, Math.min(context.getNowNanos(), session.getCoreDeadlineNanos())));
     }
 
     private Loss getLoss() {

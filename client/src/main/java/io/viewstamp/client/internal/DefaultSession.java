@@ -101,6 +101,11 @@ final class DefaultSession implements Session {
     }
 
     @Override
+    public long getDeadlineNanos() {
+        return context.toSystemNanos(deadlineNanos);
+    }
+
+    @Override
     public CompletableFuture<Void> whenEnded() {
         return endedFuture.copy();
     }
@@ -189,7 +194,8 @@ final class DefaultSession implements Session {
         return ttlNanos;
     }
 
-    long getDeadlineNanos() {
+    /** Returns the deadline on the time scale of {@link ClientContext#getNowNanos}. */
+    long getCoreDeadlineNanos() {
         return deadlineNanos;
     }
 

@@ -106,7 +106,7 @@ final class SessionKeeper {
         });
         for (DefaultSession session : listSessions()) {
             if (session.checkDeadline(nowNanos)) {
-                alarm.wakeAt(session.getDeadlineNanos());
+                alarm.wakeAt(session.getCoreDeadlineNanos());
             }
         }
         for (int start = 0; start < batch.size(); start += MAX_BATCH_SIZE) {

@@ -180,7 +180,7 @@ class ElectTest {
     }
 
     /** Unlike ProcessHandle.isAlive(), counts a zombie as ended. */
-    private static boolean isRunning(long pid) {
+    static boolean isRunning(long pid) {
         try {
             return !Files.readString(Path.of("/proc/" + pid + "/status")).contains("State:\tZ");
         } catch (IOException e) {

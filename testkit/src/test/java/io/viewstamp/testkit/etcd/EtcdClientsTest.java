@@ -156,38 +156,6 @@ class EtcdClientsTest {
         runScript("node", "node-client-test.js", endpoints);
     }
 
-    @Test
-    void javaExampleHandsOverShards() {
-        new ShardWorkerCheck(
-                        getDefaultNamespace(),
-                        "java-set",
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        findExample("java/src/main/java/example/ShardWorker.java"),
-                        String.join(",", cluster.getEndpoints()))
-                .checkHandoffs();
-    }
-
-    @Test
-    void pythonExampleHandsOverShards() {
-        new ShardWorkerCheck(
-                        getDefaultNamespace(),
-                        "python-set",
-                        Programs.requirePython(),
-                        findExample("python/shard_worker.py"),
-                        endpoints)
-                .checkHandoffs();
-    }
-
-    @Test
-    void nodeExampleHandsOverShards() {
-        Programs.requireNode();
-        new ShardWorkerCheck(getDefaultNamespace(), "node-set", "node", findExample("node/shard-worker.js"), endpoints)
-                .checkHandoffs();
-    }
-
     /** -Detcd.seeds=N runs the seeds 1 to N. docs/etcd-api.md lists the intended differences. */
     @Test
     @Timeout(3600)
@@ -242,10 +210,6 @@ class EtcdClientsTest {
                 new RunningProgram(List.of(interpreter, "src/test/resources/etcd/" + scriptName, argument))) {
             assertThat(script.waitForSuccess()).contains("passed");
         }
-    }
-
-    private static String findExample(String path) {
-        return Programs.EXAMPLES.resolve(path).toString();
     }
 
     private static Namespace getDefaultNamespace() {

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Assumptions;
 
 /** Finds the external programs of these tests. Without one, a test is skipped, or fails if CI=true. */
-final class Programs {
+public final class Programs {
     static final Path EXAMPLES = Path.of("../examples").toAbsolutePath().normalize();
 
     /** Debian's packages are installed for this interpreter, which need not be the first on the PATH. */
@@ -41,6 +41,11 @@ final class Programs {
         require(
                 succeeds("node", "-e", "require('etcd3')"),
                 "Node.js or the package etcd3 is absent: npm ci --prefix examples/node");
+    }
+
+    public static void requireInterpreters() {
+        require(succeeds("python3", "--version"), "Python is absent: apt install python3");
+        require(succeeds("node", "--version"), "Node.js is absent: apt install nodejs");
     }
 
     private static void require(boolean isPresent, String reason) {

@@ -1,0 +1,218 @@
+package io.viewstamp.cli.shards;
+
+import io.viewstamp.cli.command.ClientCommand;
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.process.Signal;
+import io.viewstamp.client.ClientBuilder;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.OutcomeUnknownException;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.SessionEndedException;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.UnavailableException;
+import io.viewstamp.client.ViewstampClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "join",
+        header = "Run a command as a worker of a shard set.",
+        customSynopsis = "viewstamp shards join SET --shards N --worker NAME [OPTIONS] -- COMMAND...",
+        description = {
+            "COMMAND reads one JSON object per line from standard input:",
+            "  {\"event\": \"acquired\", \"shard\": 3, \"token\": 17}",
+            "  {\"event\": \"release\", \"shard\": 3, \"reason\": \"handoff\"}     or the reason \"lost\"",
+            "Once it has stopped work on a shard, it answers on standard output:",
+            "  {\"event\": \"released\", \"shard\": 3}",
+            "SIGTERM and SIGINT hand the shards over and then close COMMAND's input. So does a successor with the same"
+                    + " --instance-id; the exit code is then 0. COMMAND is killed before a shard that it has not"
+                    + " released can move; the exit code is then 3."
+        })
+final class JoinCommand extends ClientCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final int NOT_FOUND_EXIT_CODE = 127;
+
+    private record Member(Session session, ShardMembership membership) {}
+
+    @Parameters(index = "0", paramLabel = "SET")
+    String shardSet = "";
+
+    @Parameters(index = "1..*", arity = "1..*", paramLabel = "COMMAND")
+    List<String> command = List.of();
+
+    @Mixin
+    JoinOptions options = new JoinOptions();
+
+    /** Completes after the first join, so that a refused join starts nothing. */
+    private final CompletableFuture<WorkerProcess> started = new CompletableFuture<>();
+
+    private final CompletableFuture<Signal> stopSignal = new CompletableFuture<>();
+    private OptionalInt exitCode = OptionalInt.empty();
+
+    @Override
+    protected ClientBuilder createClientBuilder() {
+        // Each release blocks a thread until COMMAND answers.
+        return super.createClientBuilder()
+                .driftMarginFraction(WorkerProcess.DRIFT_MARGIN)
+                .callbackExecutor(Thread::startVirtualThread);
+    }
+
+    @Override
+    protected int run(ViewstampClient client) throws InterruptedException {
+        ShardOptions shardOptions = options.toShardOptions();
+        checkExecutable(command.getFirst());
+        Stream.of(Signal.TERM, Signal.INT, Signal.HUP, Signal.USR1)
+                .forEach(signal -> signal.setHandler(() -> handleSignal(signal)));
+        Supplier<CompletableFuture<Member>> joiner = () -> joinSet(client.getNamespace(getNamespaceName()), shardOptions);
+        CompletableFuture<Member> firstJoin = joiner.get();
+        CompletableFuture.anyOf(firstJoin, stopSignal).join();
+        if (stopSignal.isDone()) {
+            return stopSignal.join().getExitCode();
+        }
+        WorkerProcess worker = new WorkerProcess(
+                command, createEnvironment(), options.ttl, options.releaseTimeout, getTerminal().output());
+        started.complete(worker);
+        try {
+            return stopWorker(client, runMemberships(firstJoin.join(), joiner));
+        } finally {
+            worker.terminateTree();
+            client.close();
+            worker.drainOutput();
+        }
+    }
+
+    /** Joins again whenever the session has expired, and returns the last membership. */
+    private Member runMemberships(Member first, Supplier<CompletableFuture<Member>> joiner) throws InterruptedException {
+        Member member = first;
+        while (true) {
+            Member current = member;
+            superviseUntil(() -> stopSignal.isDone() || current.membership().isReplaced() || !current.session().isOpen());
+            if (isStopping() || member.membership().isReplaced() || !hasDeadlinePassed(member.session())) {
+                return member;
+            }
+            CompletableFuture<Member> rejoin =
+                    member.session().closeAsync().handle((_, _) -> joiner).thenCompose(Supplier::get);
+            superviseUntil(() -> stopSignal.isDone() || rejoin.isDone());
+            if (isStopping()) {
+                return member;
+            } else if (rejoin.isCompletedExceptionally() && isTemporary(rejoin.exceptionNow())) {
+                superviseFor(RETRY_DELAY);
+            } else {
+                member = rejoin.join();
+            }
+        }
+    }
+
+    /** Hands over the shards, closes COMMAND's input and returns the exit code. */
+    private int stopWorker(ViewstampClient client, Member member) throws InterruptedException {
+        boolean isReplaced = member.membership().isReplaced();
+        boolean isRevoked = !isReplaced && !isStopping();
+        superviseUntil(client.closeAsync()::isDone);
+        started.join().closeInput();
+        superviseFor(options.releaseTimeout);
+        if (isRevoked) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "session " + member.session().getId() + " was revoked, or its namespace was deleted or replaced");
+        }
+        if (isReplaced) {
+            getTerminal().printDiagnostic("replaced by a successor with --instance-id " + options.instanceId);
+            return ExitCode.SUCCESS;
+        }
+        return exitCode.orElse(Signal.TERM.getExitCode());
+    }
+
+    private CompletableFuture<Member> joinSet(Namespace namespace, ShardOptions shardOptions) {
+        return namespace.openSessionAsync(options.ttl).thenCompose(session -> session
+                .joinShardSetAsync(shardSet, options.shardCount, options.workerName, shardOptions, createListener(session))
+                .thenApply(membership -> new Member(session, membership))
+                .exceptionallyCompose(error -> session.closeAsync()
+                        .handle((_, _) -> error)
+                        .thenCompose(CompletableFuture::failedFuture)));
+    }
+
+    private ShardListener createListener(Session session) {
+        return new ShardListener() {
+            @Override
+            public void onAcquired(int shard, long token) {
+                started.join().acquireShard(session, shard, token);
+            }
+
+            @Override
+            public void onReleased(int shard, LossReason reason) {
+                started.join().releaseShard(shard, reason.isHandoff());
+            }
+        };
+    }
+
+    /** Keeps the watchdog's deadline current until {@code condition} holds or COMMAND has exited. */
+    private void superviseUntil(BooleanSupplier condition) throws InterruptedException {
+        while (exitCode.isEmpty() && !condition.getAsBoolean()) {
+            Thread.sleep(POLL_INTERVAL);
+            exitCode = started.join().pollExitCode();
+        }
+    }
+
+    private void superviseFor(Duration duration) throws InterruptedException {
+        long endNanos = System.nanoTime() + duration.toNanos();
+        superviseUntil(() -> System.nanoTime() - endNanos >= 0);
+    }
+
+    private boolean isStopping() {
+        return stopSignal.isDone() || exitCode.isPresent();
+    }
+
+    /** The first SIGTERM or SIGINT starts the handoff. Every other signal goes to COMMAND. */
+    private void handleSignal(Signal signal) {
+        boolean isStarted = started.isDone();
+        boolean stops = (!isStarted || signal == Signal.TERM || signal == Signal.INT) && stopSignal.complete(signal);
+        if (isStarted && !stops) {
+            started.join().sendSignal(signal);
+        }
+    }
+
+    private Map<String, String> createEnvironment() {
+        Map<String, String> variables = listConnectionVariables();
+        variables.put("VIEWSTAMP_SHARD_SET", shardSet);
+        variables.put("VIEWSTAMP_WORKER", options.workerName);
+        return variables;
+    }
+
+    /** Runs before the join, so that a mistyped COMMAND does not replace a working predecessor. */
+    private void checkExecutable(String program) {
+        String searchPath = program.contains("/") ? "" : getTerminal().environment().get("PATH");
+        if (searchPath != null
+                && Stream.of(searchPath.split(":", -1))
+                        .map(directory -> Path.of(directory).resolve(program))
+                        .noneMatch(file -> Files.isRegularFile(file) && Files.isExecutable(file))) {
+            throw new CommandException(NOT_FOUND_EXIT_CODE, "COMMAND " + program + " is not an executable file");
+        }
+    }
+
+    /** A session that ends before its deadline has not expired, but was ended deliberately. */
+    private static boolean hasDeadlinePassed(Session session) {
+        return System.nanoTime() - session.getDeadlineNanos() >= 0;
+    }
+
+    private static boolean isTemporary(Throwable error) {
+        return error instanceof UnavailableException
+                || error instanceof OutcomeUnknownException
+                || error instanceof SessionEndedException;
+    }
+}

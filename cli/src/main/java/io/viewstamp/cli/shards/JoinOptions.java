@@ -1,0 +1,79 @@
+package io.viewstamp.cli.shards;
+
+import static io.viewstamp.cli.shards.ShardsCommands.checkRange;
+
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.Durations;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.protocol.Limits;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of "shards join". */
+final class JoinOptions {
+    /** The client gives a shard up this long after the watchdog has killed a COMMAND that did not release it. */
+    private static final Duration KILL_DURATION = Duration.ofSeconds(1);
+
+    @Option(names = "--shards", required = true, paramLabel = "N", description = "The set's shard count.")
+    int shardCount;
+
+    @Option(names = "--worker", required = true, paramLabel = "NAME", description = "The name that observers see.")
+    String workerName = "";
+
+    @Option(
+            names = "--instance-id",
+            paramLabel = "ID",
+            description = "Stable across restarts. Takes over the shards of the worker that has this id.")
+    @Nullable
+    String instanceId;
+
+    @Option(
+            names = "--rejoin-timeout",
+            paramLabel = "DURATION",
+            description = "How long the shards stay reserved for --instance-id after it has left. Default: they move at once.")
+    Duration rejoinTimeout = Duration.ZERO;
+
+    @Option(names = "--weight", paramLabel = "W", description = "Shards are spread in proportion to it. Default: 1.")
+    int weight = 1;
+
+    @Option(names = "--max-shards", paramLabel = "M", description = "The most shards to own. Default: no limit.")
+    @Nullable
+    Integer maxShards;
+
+    @Option(
+            names = "--ttl",
+            paramLabel = "DURATION",
+            description = "How long after this process fails its shards move. Default: 10s.")
+    Duration ttl = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--release-timeout",
+            paramLabel = "DURATION",
+            description = "How long COMMAND may take to answer a release, and to exit. Default: 30s.")
+    Duration releaseTimeout = Duration.ofMillis(Limits.DEFAULT_RELEASE_TIMEOUT_MILLIS);
+
+    /** Throws a usage error that names the first invalid option. */
+    ShardOptions toShardOptions() {
+        checkRange("--shards", shardCount, 1, Limits.MAX_SHARD_COUNT);
+        Durations.checkRange("--ttl", ttl, Limits.MIN_SESSION_TTL_MILLIS, Limits.MAX_CANDIDATE_TTL_MILLIS);
+        Durations.checkRange("--rejoin-timeout", rejoinTimeout, 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+        Durations.checkRange("--release-timeout", releaseTimeout, 1, Limits.MAX_SHARD_TIMEOUT_MILLIS - KILL_DURATION.toMillis());
+        if (workerName.isEmpty()) {
+            throw CommandException.ofUsage("--worker is empty");
+        }
+        ShardOptions options = ShardOptions.defaults()
+                .withWeight(checkRange("--weight", weight, 1, Limits.MAX_WORKER_WEIGHT))
+                .withRejoinTimeout(rejoinTimeout)
+                .withReleaseTimeout(releaseTimeout.plus(KILL_DURATION));
+        if (instanceId != null) {
+            checkRange("--instance-id length", instanceId.length(), 1, Limits.MAX_INSTANCE_ID_CHARS);
+            options = options.withInstanceId(instanceId);
+        } else if (!rejoinTimeout.isZero()) {
+            throw CommandException.ofUsage("--rejoin-timeout needs --instance-id");
+        }
+        return maxShards == null
+                ? options
+                : options.withMaxShards(checkRange("--max-shards", maxShards, 1, Limits.MAX_SHARD_COUNT));
+    }
+}

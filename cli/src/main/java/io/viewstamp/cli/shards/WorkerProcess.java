@@ -1,0 +1,155 @@
+package io.viewstamp.cli.shards;
+
+import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.ExitCode;
+import io.viewstamp.cli.process.GuardedProcess;
+import io.viewstamp.cli.process.Signal;
+import io.viewstamp.client.Session;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The COMMAND of "shards join". It holds a shard from the "acquired" event until its "released" answer. While it holds
+ * any, the watchdog has a deadline before the earliest time at which one can be granted to another worker. Thread-safe.
+ */
+final class WorkerProcess {
+    /** With this drift margin, the session's deadline passes, and shards are reported lost, at 70% of the TTL. */
+    static final double DRIFT_MARGIN = 0.3;
+
+    /** The fraction of the TTL that COMMAND then has to answer. */
+    private static final double ANSWER_MARGIN = 0.15;
+
+    private record Release(long deadlineNanos, CompletableFuture<Boolean> answered) {}
+
+    private final long noDeadlineNanos = System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
+    private final Duration releaseTimeout;
+    private final long answerMarginNanos;
+    private final GuardedProcess process;
+    private final WorkerPipes pipes;
+    private final Set<Integer> heldShards = new HashSet<>();
+
+    /** By shard, oldest first. */
+    private final SequencedMap<Integer, Release> releases = new LinkedHashMap<>();
+
+    /** The session of the held shards. */
+    private @Nullable Session session;
+
+    private @Nullable UncheckedIOException watchdogError;
+    private boolean terminated;
+
+    WorkerProcess(
+            List<String> command, Map<String, String> environment, Duration ttl, Duration releaseTimeout, PrintStream output)
+            throws InterruptedException {
+        this.releaseTimeout = releaseTimeout;
+        this.answerMarginNanos = (long) (ANSWER_MARGIN * (double) ttl.toNanos());
+        this.process = GuardedProcess.startWithPipes(command, environment, noDeadlineNanos);
+        this.pipes = new WorkerPipes(process.getInputPipe(), process.getOutputPipe(), output, this::onAnswer);
+    }
+
+    synchronized void acquireShard(Session grantSession, int shard, long token) {
+        if (terminated) {
+            return;
+        }
+        if (System.nanoTime() - grantSession.getDeadlineNanos() >= 0) {
+            throw new IllegalStateException("the session's deadline passed before shard=" + shard + " was started");
+        }
+        session = grantSession;
+        heldShards.add(shard);
+        if (heldShards.size() == 1) {
+            updateDeadline();
+        }
+        if (watchdogError == null && !process.hasDeadlinePassed()) {
+            pipes.sendAcquired(shard, token);
+        }
+    }
+
+    /** Returns when COMMAND has answered or its whole process tree has ended. */
+    void releaseShard(int shard, boolean isHandoff) {
+        Release release;
+        synchronized (this) {
+            if (terminated || !heldShards.contains(shard)) {
+                return;
+            }
+            release = new Release(System.nanoTime() + releaseTimeout.toNanos(), new CompletableFuture<>());
+            releases.put(shard, release);
+            if (releases.size() == 1) {
+                updateDeadline();
+            }
+            pipes.sendRelease(shard, isHandoff);
+        }
+        release.answered().join();
+    }
+
+    /** Extends the deadline and returns the exit code, if any. Throws if COMMAND has missed the deadline. */
+    synchronized OptionalInt pollExitCode() throws InterruptedException {
+        updateDeadline();
+        if (watchdogError != null) {
+            throw watchdogError;
+        }
+        if (process.hasDeadlinePassed()) {
+            Map.Entry<Integer, Release> oldest = releases.firstEntry();
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    oldest != null && System.nanoTime() - oldest.getValue().deadlineNanos() >= 0
+                            ? "COMMAND was ended because it did not release shard " + oldest.getKey()
+                                    + " within --release-timeout " + releaseTimeout.toMillis() + "ms"
+                            : "the session could not be renewed; COMMAND was ended because it still held shards");
+        }
+        return process.waitForExit(0);
+    }
+
+    void closeInput() {
+        pipes.closeInput();
+    }
+
+    void sendSignal(Signal signal) {
+        process.signalGroup(signal);
+    }
+
+    /** Ends the process tree, and only then lets its shards move. */
+    synchronized void terminateTree() throws InterruptedException {
+        process.terminateTree(System.nanoTime() + Math.min(answerMarginNanos, releaseTimeout.toNanos()));
+        terminated = true;
+        releases.values().forEach(release -> release.answered().complete(false));
+    }
+
+    void drainOutput() throws InterruptedException {
+        pipes.drainOutput();
+    }
+
+    /** Ignores an answer without a request. */
+    private synchronized void onAnswer(int shard) {
+        Release release = releases.remove(shard);
+        if (release != null) {
+            heldShards.remove(shard);
+            release.answered().complete(true);
+        }
+    }
+
+    /** Never throws, because a callback that ended early would let its shard move while COMMAND still holds it. */
+    private void updateDeadline() {
+        long deadlineNanos = session == null || heldShards.isEmpty()
+                ? noDeadlineNanos
+                : session.getDeadlineNanos() + answerMarginNanos;
+        Map.Entry<Integer, Release> oldest = releases.firstEntry();
+        if (oldest != null && oldest.getValue().deadlineNanos() - deadlineNanos < 0) {
+            deadlineNanos = oldest.getValue().deadlineNanos();
+        }
+        try {
+            process.setDeadline(deadlineNanos);
+        } catch (UncheckedIOException e) {
+            // A watchdog exits by itself at the deadline.
+            watchdogError = process.hasDeadlinePassed() ? null : e;
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.viewstamp.testkit.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.viewstamp.cli.process.Signal;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.proxy.FaultProxy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The commands "shards" and "session" against node processes. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ShardsTest {
+    /** Prints "acquired SHARD" or "REASON SHARD" for each event, and exits with 7 at the end of its input. */
+    private static final String WORKER = """
+            while IFS=' ,:{}' read -r _ _ event _ shard _ detail _; do
+              if [[ $event == '"release"' ]]; then
+                echo "${detail//\\"/} $shard"
+                echo '{"event": "released", "shard": '$shard'}'
+              else
+                echo "acquired $shard"
+              fi
+            done
+            exit 7
+            """;
+
+    private static LocalCluster cluster;
+    private final CommandRunner cli = new CommandRunner(cluster.getEndpoints());
+    private final Namespace namespace = cluster.getClient().getNamespace("default");
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.start(new ClusterOptions(3).setProxied(true).addJvmOptions("-XX:TieredStopAtLevel=1"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void stopProcesses() {
+        cli.close();
+        cluster.getProxy().heal();
+    }
+
+    @Test
+    void successorTakesOverAndSigtermHandsOver() throws Exception {
+        Process first = startWorker("deploy --shards 2 --worker v1 --instance-id pod", WORKER);
+        expectLines(first, "acquired 0", "acquired 1");
+        Process second = startWorker("deploy --shards 2 --worker v2 --instance-id pod --rejoin-timeout 1h", WORKER);
+        expectLines(first, "handoff 0", "handoff 1");
+        expectLines(second, "acquired 0", "acquired 1");
+        assertThat(first.waitFor()).isZero();
+
+        Process conflicting = startWorker("deploy --shards 3 --worker v3 --instance-id pod", "echo started");
+        assertThat(conflicting.waitFor()).isEqualTo(2);
+        assertThat(CommandRunner.readLine(conflicting)).isNull();
+
+        Signal.TERM.sendToProcess(second.pid());
+        expectLines(second, "handoff 0", "handoff 1");
+        assertThat(second.waitFor()).isEqualTo(7);
+        assertThat(cli.run("shards status deploy").getText()).containsPattern("1 +- +- +reserved +v2");
+        assertThat(cli.run("shards list").getText()).containsPattern("deploy +2 +0 +2 +2");
+    }
+
+    @Test
+    void operatorResizesPinsDrainsAndEvicts() throws Exception {
+        Process worker = startWorker("operated --shards 1 --worker w --weight 3 --max-shards 2", WORKER);
+        expectLines(worker, "acquired 0");
+        cli.run("shards resize operated --shards 2").getText();
+        expectLines(worker, "acquired 1");
+        cli.run("shards resize operated --shards 3").getText();
+        cli.run("shards move operated 1 --to w --pin").getText();
+        JsonNode shards = cli.run("shards status operated --json").getJson().get("shards");
+        assertThat(shards.findValuesAsText("state")).containsExactly("owned", "owned", "unowned");
+        assertThat(shards.findValuesAsText("pinned_to")).containsExactly("null", "w", "null");
+        cli.run("shards move operated 1 --to nobody").assertFailure(1, "nobody");
+        cli.run("shards move operated 9 --to w").assertFailure(2, "9");
+        cli.run("shards unpin operated 1").getText();
+        assertThat(namespace.getShardSetStatus("operated").shards().get(1).pinnedWorker()).isEmpty();
+        cli.run("shards resize operated --shards 1").getText();
+        expectLines(worker, "handoff 1");
+
+        cli.run("shards drain operated w").getText();
+        expectLines(worker, "handoff 0");
+        assertThat(cli.run("shards status operated --workers").getText()).containsPattern("w +- +\\d+ +drained +\\d +0 +3 +2");
+        cli.run("shards resume operated w").getText();
+        expectLines(worker, "acquired 0");
+        cli.run("shards evict operated w").getText();
+        expectLines(worker, "lost 0");
+        assertThat(worker.waitFor()).isEqualTo(3);
+    }
+
+    @Test
+    void partitionedWorkerRejoinsButNeverDisplacesItsSuccessor() throws Exception {
+        Process worker = startWorker("partitioned --shards 1 --worker old --instance-id pod --ttl 3s", WORKER);
+        expectLines(worker, "acquired 0");
+        expireSession("old");
+        expectLines(worker, "lost 0");
+        cluster.getProxy().heal();
+        expectLines(worker, "acquired 0");
+
+        expireSession("old");
+        try (Session session = namespace.openSession(Duration.ofSeconds(30))) {
+            ShardMembership successor = joinAsSuccessor(session, "partitioned", () -> {});
+            cluster.getProxy().heal();
+            assertThat(worker.waitFor()).isZero();
+            expectLines(worker, "lost 0", null);
+            Polling.waitUntil("the successor's shard", CommandRunner.TIMEOUT, () -> successor.isOwner(0));
+        }
+    }
+
+    @Test
+    void workerThatIgnoresAReleaseIsKilledBeforeItsShardMoves() throws Exception {
+        // The answer precedes the request, so it must not count.
+        Process worker = startWorker(
+                "hung --shards 1 --worker w --instance-id pod --release-timeout 500ms",
+                "trap '' TERM; read -r _; echo '{\"event\": \"released\", \"shard\": 0}'; echo $$; sleep 600");
+        long pid = Long.parseLong(CommandRunner.readLine(worker));
+        try (Session session = namespace.openSession(Duration.ofSeconds(30))) {
+            CompletableFuture<Boolean> overlapped = new CompletableFuture<>();
+            joinAsSuccessor(session, "hung", () -> overlapped.complete(ElectTest.isRunning(pid)));
+            assertThat(overlapped.get()).isFalse();
+        }
+        assertThat(worker.waitFor()).isEqualTo(3);
+    }
+
+    @Test
+    void exitOfTheCommandEndsTheMembership() throws Exception {
+        Process worker = startWorker("exiting --shards 1 --worker exiting --ttl 60s", "read -r _; printf %9000s x; exit 42");
+        assertThat(CommandRunner.readLine(worker)).hasSize(9000);
+        assertThat(worker.waitFor()).isEqualTo(42);
+        assertThat(cli.run("session list").getText()).doesNotContain("exiting");
+    }
+
+    @Test
+    void listsAndRevokesSessions() {
+        Session session = namespace.openSession(Duration.ofSeconds(30));
+        session.campaign("revoked", "host\u001b1");
+        assertThat(cli.run("session list").getText()).containsPattern(session.getId() + " +30000ms +host\\\\x1b1 +1");
+        cli.run("session revoke " + session.getId()).getText();
+        Polling.waitUntil("the end of the session", CommandRunner.TIMEOUT, () -> !session.isOpen());
+        cli.run("session revoke " + session.getId()).assertFailure(1, "session");
+    }
+
+    @Test
+    void invalidOptionIsNamedAndChangesNothing() {
+        for (String option : List.of("--weight 0", "--max-shards 0", "--ttl 61s", "--rejoin-timeout 1s", "--instance-id ")) {
+            cli.run("shards join invalid --shards 1 --worker w " + option + " -- true")
+                    .assertFailure(2, option.substring(0, option.indexOf(' ')));
+        }
+        cli.run("shards join invalid --shards 0 --worker w -- true").assertFailure(2, "--shards 0");
+        cli.run("shards join invalid --shards 1 --worker w -- /nonexistent").assertFailure(127, "/nonexistent");
+        cli.run("shards resize invalid --shards 2").assertFailure(1, "invalid");
+        cli.run("shards status invalid").assertFailure(1, "invalid");
+    }
+
+    private Process startWorker(String arguments, String script) {
+        return cli.startProcess(Stream.concat(
+                        Stream.of(("shards join " + arguments + " -- bash -c").split(" ", -1)), Stream.of(script))
+                .toArray(String[]::new));
+    }
+
+    private void expireSession(String holder) {
+        cluster.getProxy().isolate(FaultProxy.CLIENTS);
+        Polling.waitUntil("the expiry of the session of " + holder, CommandRunner.TIMEOUT,
+                () -> namespace.listSessions().stream().noneMatch(session -> session.holder().equals(holder)));
+    }
+
+    private static ShardMembership joinAsSuccessor(Session session, String shardSet, Runnable onAcquired) {
+        return session.joinShardSet(shardSet, 1, "successor", ShardOptions.defaults().withInstanceId("pod"), new ShardListener() {
+            @Override
+            public void onAcquired(int shard, long token) {
+                onAcquired.run();
+            }
+
+            @Override
+            public void onReleased(int shard, LossReason reason) {}
+        });
+    }
+
+    private static void expectLines(Process worker, String... expected) throws IOException {
+        List<String> lines = new ArrayList<>();
+        while (lines.size() < expected.length) {
+            lines.add(CommandRunner.readLine(worker));
+        }
+        assertThat(lines).containsExactlyInAnyOrder(expected);
+    }
+}
