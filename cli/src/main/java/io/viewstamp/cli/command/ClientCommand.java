@@ -1,7 +1,5 @@
 package io.viewstamp.cli.command;
 
-import io.viewstamp.client.ClientBuilder;
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.channel.EventLoopGroup;
@@ -9,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewstamp.client.Admin;
+import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;

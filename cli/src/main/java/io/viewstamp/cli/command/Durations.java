@@ -38,7 +38,8 @@ public final class Durations {
     /** Throws a usage error that names {@code option} unless {@code value} is in the inclusive range. */
     public static void checkRange(String option, Duration value, long minMillis, long maxMillis) {
         if (value.toMillis() < minMillis || value.toMillis() > maxMillis) {
-            throw CommandException.ofUsage(option + " " + value.toMillis() + "ms is not between " + minMillis + "ms and " + maxMillis + "ms");
+            throw CommandException.ofUsage(
+                    option + " " + value.toMillis() + "ms is not between " + minMillis + "ms and " + maxMillis + "ms");
         }
     }
 

@@ -1,9 +1,8 @@
 package io.viewstamp.cli.election;
 
-import io.viewstamp.cli.command.Durations;
-
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.CommandException;
+import io.viewstamp.cli.command.Durations;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.process.GuardedProcess;
 import io.viewstamp.cli.process.Signal;

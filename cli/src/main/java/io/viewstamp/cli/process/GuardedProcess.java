@@ -1,11 +1,10 @@
 package io.viewstamp.cli.process;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.lang.ProcessBuilder.Redirect;
-
-import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -51,12 +50,14 @@ public final class GuardedProcess {
     }
 
     /** Starts the command with pipes as its standard input and output, and with this JVM's standard error. */
-    public static GuardedProcess startWithPipes(List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
+    public static GuardedProcess startWithPipes(
+            List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
             throws InterruptedException {
         return start(command, addedEnvironment, deadlineNanos, Redirect.PIPE);
     }
 
-    private static GuardedProcess start(List<String> command, Map<String, String> addedEnvironment, long deadlineNanos, Redirect inputAndOutput)
+    private static GuardedProcess start(
+            List<String> command, Map<String, String> addedEnvironment, long deadlineNanos, Redirect inputAndOutput)
             throws InterruptedException {
         if (!Libc.becomeSubreaper()) {
             throw new IllegalStateException("prctl(PR_SET_CHILD_SUBREAPER) failed");
@@ -64,7 +65,9 @@ public final class GuardedProcess {
         long marker = new SecureRandom().nextLong(MIN_MARKER, 2 * MIN_MARKER);
         ProcessBuilder builder = new ProcessBuilder(
                         "setsid", "bash", "-c", START_SCRIPT, "viewstamp", Long.toString(marker))
-                .redirectInput(inputAndOutput).redirectOutput(inputAndOutput).redirectError(Redirect.INHERIT);
+                .redirectInput(inputAndOutput)
+                .redirectOutput(inputAndOutput)
+                .redirectError(Redirect.INHERIT);
         builder.command().addAll(command);
         ProcessLocale.restoreCallerLocale(builder.environment());
         builder.environment().putAll(addedEnvironment);

@@ -79,14 +79,19 @@ final class JoinCommand extends ClientCommand {
         checkExecutable(command.getFirst());
         Stream.of(Signal.TERM, Signal.INT, Signal.HUP, Signal.USR1)
                 .forEach(signal -> signal.setHandler(() -> handleSignal(signal)));
-        Supplier<CompletableFuture<Member>> joiner = () -> joinSet(client.getNamespace(getNamespaceName()), shardOptions);
+        Supplier<CompletableFuture<Member>> joiner =
+                () -> joinSet(client.getNamespace(getNamespaceName()), shardOptions);
         CompletableFuture<Member> firstJoin = joiner.get();
         CompletableFuture.anyOf(firstJoin, stopSignal).join();
         if (stopSignal.isDone()) {
             return stopSignal.join().getExitCode();
         }
         WorkerProcess worker = new WorkerProcess(
-                command, createEnvironment(), options.ttl, options.releaseTimeout, getTerminal().output());
+                command,
+                createEnvironment(),
+                options.ttl,
+                options.releaseTimeout,
+                getTerminal().output());
         started.complete(worker);
         try {
             return stopWorker(client, runMemberships(firstJoin.join(), joiner));
@@ -98,11 +103,14 @@ final class JoinCommand extends ClientCommand {
     }
 
     /** Joins again whenever the session has expired, and returns the last membership. */
-    private Member runMemberships(Member first, Supplier<CompletableFuture<Member>> joiner) throws InterruptedException {
+    private Member runMemberships(Member first, Supplier<CompletableFuture<Member>> joiner)
+            throws InterruptedException {
         Member member = first;
         while (true) {
             Member current = member;
-            superviseUntil(() -> stopSignal.isDone() || current.membership().isReplaced() || !current.session().isOpen());
+            superviseUntil(() -> stopSignal.isDone()
+                    || current.membership().isReplaced()
+                    || !current.session().isOpen());
             if (isStopping() || member.membership().isReplaced() || !hasDeadlinePassed(member.session())) {
                 return member;
             }
@@ -139,12 +147,14 @@ final class JoinCommand extends ClientCommand {
     }
 
     private CompletableFuture<Member> joinSet(Namespace namespace, ShardOptions shardOptions) {
-        return namespace.openSessionAsync(options.ttl).thenCompose(session -> session
-                .joinShardSetAsync(shardSet, options.shardCount, options.workerName, shardOptions, createListener(session))
-                .thenApply(membership -> new Member(session, membership))
-                .exceptionallyCompose(error -> session.closeAsync()
-                        .handle((_, _) -> error)
-                        .thenCompose(CompletableFuture::failedFuture)));
+        return namespace
+                .openSessionAsync(options.ttl)
+                .thenCompose(session -> session.joinShardSetAsync(
+                                shardSet, options.shardCount, options.workerName, shardOptions, createListener(session))
+                        .thenApply(membership -> new Member(session, membership))
+                        .exceptionallyCompose(error -> session.closeAsync()
+                                .handle((_, _) -> error)
+                                .thenCompose(CompletableFuture::failedFuture)));
     }
 
     private ShardListener createListener(Session session) {
@@ -196,7 +206,8 @@ final class JoinCommand extends ClientCommand {
 
     /** Runs before the join, so that a mistyped COMMAND does not replace a working predecessor. */
     private void checkExecutable(String program) {
-        String searchPath = program.contains("/") ? "" : getTerminal().environment().get("PATH");
+        String searchPath =
+                program.contains("/") ? "" : getTerminal().environment().get("PATH");
         if (searchPath != null
                 && Stream.of(searchPath.split(":", -1))
                         .map(directory -> Path.of(directory).resolve(program))

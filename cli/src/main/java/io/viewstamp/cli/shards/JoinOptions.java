@@ -31,7 +31,8 @@ final class JoinOptions {
     @Option(
             names = "--rejoin-timeout",
             paramLabel = "DURATION",
-            description = "How long the shards stay reserved for --instance-id after it has left. Default: they move at once.")
+            description =
+                    "How long the shards stay reserved for --instance-id after it has left. Default: they move at once.")
     Duration rejoinTimeout = Duration.ZERO;
 
     @Option(names = "--weight", paramLabel = "W", description = "Shards are spread in proportion to it. Default: 1.")
@@ -58,7 +59,8 @@ final class JoinOptions {
         checkRange("--shards", shardCount, 1, Limits.MAX_SHARD_COUNT);
         Durations.checkRange("--ttl", ttl, Limits.MIN_SESSION_TTL_MILLIS, Limits.MAX_CANDIDATE_TTL_MILLIS);
         Durations.checkRange("--rejoin-timeout", rejoinTimeout, 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
-        Durations.checkRange("--release-timeout", releaseTimeout, 1, Limits.MAX_SHARD_TIMEOUT_MILLIS - KILL_DURATION.toMillis());
+        Durations.checkRange(
+                "--release-timeout", releaseTimeout, 1, Limits.MAX_SHARD_TIMEOUT_MILLIS - KILL_DURATION.toMillis());
         if (workerName.isEmpty()) {
             throw CommandException.ofUsage("--worker is empty");
         }

@@ -19,7 +19,8 @@ public final class SessionCommands {
     static final class ListSessions extends ClientCommand {
         @Override
         protected int run(ViewstampClient client) {
-            List<SessionOverview> sessions = client.getNamespace(getNamespaceName()).listSessions();
+            List<SessionOverview> sessions =
+                    client.getNamespace(getNamespaceName()).listSessions();
             Table table = new Table("ID", "TTL", "HOLDER", "ELECTIONS", "SHARD-SETS");
             sessions.forEach(session -> table.addRow(
                     session.id(),

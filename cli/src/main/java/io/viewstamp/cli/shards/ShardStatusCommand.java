@@ -37,7 +37,9 @@ final class ShardStatusCommand extends ClientCommand {
                     shard.owner().map(Worker::name).orElse(""),
                     shard.token() == 0 ? "" : Long.toString(shard.token()),
                     formatState(shard.state()),
-                    shard.assignedWorker().equals(shard.owner()) ? "" : shard.assignedWorker().map(Worker::name).orElse(""),
+                    shard.assignedWorker().equals(shard.owner())
+                            ? ""
+                            : shard.assignedWorker().map(Worker::name).orElse(""),
                     shard.pinnedWorker().map(Worker::name).orElse(""));
         }
         return table;
@@ -55,7 +57,9 @@ final class ShardStatusCommand extends ClientCommand {
                     worker.ownedShardCount(),
                     worker.assignedShardCount(),
                     worker.weight(),
-                    worker.maxShards().isPresent() ? Integer.toString(worker.maxShards().getAsInt()) : "");
+                    worker.maxShards().isPresent()
+                            ? Integer.toString(worker.maxShards().getAsInt())
+                            : "");
         }
         return table;
     }
@@ -64,7 +68,8 @@ final class ShardStatusCommand extends ClientCommand {
         result.put("name", shardSet).put("revision", status.revision()).put("shard_count", status.shardCount());
         ArrayNode members = result.putArray("members");
         ArrayNode absentWorkers = result.putArray("absent_workers");
-        status.workers().forEach(worker -> putWorker((worker.sessionId() == 0 ? absentWorkers : members).addObject(), worker));
+        status.workers()
+                .forEach(worker -> putWorker((worker.sessionId() == 0 ? absentWorkers : members).addObject(), worker));
         if (!perWorker) {
             ArrayNode shards = result.putArray("shards");
             status.shards().forEach(shard -> putShard(shards.addObject(), shard));

@@ -47,8 +47,10 @@ public final class ShardsCommands {
     static final class ListSets extends ClientCommand {
         @Override
         protected int run(ViewstampClient client) {
-            List<ShardSetOverview> sets = client.getNamespace(getNamespaceName()).listShardSets();
-            Table table = new Table("SET", "SHARDS", "WORKERS", "UNOWNED", "RESERVED", "RELEASING", "STUCK", "STUCK-WORKERS");
+            List<ShardSetOverview> sets =
+                    client.getNamespace(getNamespaceName()).listShardSets();
+            Table table =
+                    new Table("SET", "SHARDS", "WORKERS", "UNOWNED", "RESERVED", "RELEASING", "STUCK", "STUCK-WORKERS");
             sets.forEach(set -> table.addRow(
                     set.name(),
                     set.shardCount(),

@@ -45,7 +45,8 @@ final class WorkerPipes {
     }
 
     void sendRelease(int shard, boolean isHandoff) {
-        sendLine("{\"event\": \"release\", \"shard\": " + shard + ", \"reason\": \"" + (isHandoff ? "handoff" : "lost") + "\"}");
+        sendLine("{\"event\": \"release\", \"shard\": " + shard + ", \"reason\": \"" + (isHandoff ? "handoff" : "lost")
+                + "\"}");
     }
 
     void closeInput() {
@@ -73,7 +74,8 @@ final class WorkerPipes {
                 }
                 boolean isLineEnd = next < 0 || next == '\n';
                 if (isLineEnd || buffer.size() >= MAX_ANSWER_BYTES) {
-                    OptionalInt shard = isLineStart && isLineEnd ? parseAnswer(buffer.toByteArray()) : OptionalInt.empty();
+                    OptionalInt shard =
+                            isLineStart && isLineEnd ? parseAnswer(buffer.toByteArray()) : OptionalInt.empty();
                     if (shard.isPresent()) {
                         onReleased.accept(shard.getAsInt());
                     } else {
@@ -92,7 +94,8 @@ final class WorkerPipes {
     private OptionalInt parseAnswer(byte[] line) {
         try {
             JsonNode answer = mapper.readTree(line);
-            return answer.path("event").asText().equals("released") && answer.path("shard").isInt()
+            return answer.path("event").asText().equals("released")
+                            && answer.path("shard").isInt()
                     ? OptionalInt.of(answer.path("shard").intValue())
                     : OptionalInt.empty();
         } catch (IOException e) {

@@ -31,7 +31,8 @@ final class WorkerProcess {
 
     private record Release(long deadlineNanos, CompletableFuture<Boolean> answered) {}
 
-    private final long noDeadlineNanos = System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
+    private final long noDeadlineNanos =
+            System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
     private final Duration releaseTimeout;
     private final long answerMarginNanos;
     private final GuardedProcess process;
@@ -48,7 +49,11 @@ final class WorkerProcess {
     private boolean terminated;
 
     WorkerProcess(
-            List<String> command, Map<String, String> environment, Duration ttl, Duration releaseTimeout, PrintStream output)
+            List<String> command,
+            Map<String, String> environment,
+            Duration ttl,
+            Duration releaseTimeout,
+            PrintStream output)
             throws InterruptedException {
         this.releaseTimeout = releaseTimeout;
         this.answerMarginNanos = (long) (ANSWER_MARGIN * (double) ttl.toNanos());

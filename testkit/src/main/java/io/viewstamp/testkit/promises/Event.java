@@ -98,7 +98,7 @@ sealed interface Event {
     /** The result of getLeader; token 0 stands for no leader. */
     record LeaderRead(Call call, String election, long token) implements Event {}
 
-    record ShardCallback(String membership, int shard, boolean acquired) implements Event {}
+    record ShardCallback(String worker, int shard, boolean acquired) implements Event {}
 
     /** An interval in which one client could reach no quorum that is allowed to serve the namespace. */
     record RefusalWindow(Promise promise, Call interval) implements Event {}

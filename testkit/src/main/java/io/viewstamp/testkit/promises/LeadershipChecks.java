@@ -133,12 +133,12 @@ final class LeadershipChecks {
         return verdict;
     }
 
-    /** A case is a callback. Each membership's callbacks are recorded in their order. */
+    /** A case is a callback. Each worker's callbacks, of all its sessions, are recorded in their order. */
     static Verdict checkShardCallbacks(RunRecord record) {
         Set<String> ownedShards = new HashSet<>();
         Verdict verdict = new Verdict();
         for (ShardCallback callback : record.getEvents(ShardCallback.class)) {
-            String shard = callback.membership() + "/" + callback.shard();
+            String shard = callback.worker() + "/" + callback.shard();
             boolean alternates = callback.acquired() ? ownedShards.add(shard) : ownedShards.remove(shard);
             verdict.addCase(alternates, "the callbacks of a shard do not alternate", callback);
         }

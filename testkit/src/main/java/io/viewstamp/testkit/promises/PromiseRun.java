@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** One run: starts the cluster and the load, injects faults, reboots all nodes and reads the final state. */
 final class PromiseRun {
     private static final Logger LOG = LoggerFactory.getLogger(PromiseRun.class);
-    private static final List<String> CLIENT_NAMES = List.of("c1", "c2", "c3");
+    static final List<String> CLIENT_NAMES = List.of("c1", "c2", "c3");
 
     private final RunRecord record;
     private final TestCluster target;
@@ -85,6 +85,12 @@ final class PromiseRun {
                 }
             }
             workers.startWorker(client + "-shards", createShardWorkload(client)::runStep);
+        }
+        for (Promise promise : ShardScenario.PROMISES) {
+            workers.startWorker(promise.getId(), stepRandom -> {
+                Duration ttl = stepRandom.nextBoolean() ? ElectionWorkload.TTL : ShardScenario.LONG_TTL;
+                new ShardScenario(record, target.getCluster(), promise, ttl, stepRandom).runScenario();
+            });
         }
         KeyWorkload large = new KeyWorkload(target.getNamespace(CLIENT_NAMES.getFirst(), TestCluster.MOVING));
         workers.startWorker("large-writer", large::writeLargeKey);

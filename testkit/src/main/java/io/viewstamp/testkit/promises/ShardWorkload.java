@@ -23,50 +23,6 @@ final class ShardWorkload {
     private final Workers workers;
     private final RecordingNamespace namespace;
 
-    /**
-     * A grant lasts until onReleased returns, unless the session's deadline passes first. The witness is a grant of an
-     * uncontended election in the same session: while it is held, no deadline has passed.
-     */
-    private final class Listener implements ShardListener {
-        private final String membershipName = record.createId();
-        private final Map<Integer, GrantSampler> samplers = new ConcurrentHashMap<>();
-        private final Leadership witness;
-
-        Listener(Leadership witness) {
-            this.witness = witness;
-        }
-
-        @Override
-        public void onAcquired(int shard, long token) {
-            record.addEvent(new ShardCallback(membershipName, shard, true));
-            GrantSampler sampler = new GrantSampler(record, namespace, FencingToken.forShard(SHARD_SET, shard, token));
-            sampler.takeSample(witness::isLeader);
-            samplers.put(shard, sampler);
-        }
-
-        @Override
-        public void onReleased(int shard) {
-            record.addEvent(new ShardCallback(membershipName, shard, false));
-            GrantSampler sampler = samplers.remove(shard);
-            if (sampler != null) {
-                if (sampler.takeSample(witness::isLeader)) {
-                    namespace
-                            .putKey(RecordingNamespace.DATA + "shard/" + (100 + shard), sampler.getToken(), TIMEOUT)
-                            .join();
-                    sampler.takeSample(witness::isLeader);
-                }
-                sampler.recordGrant(true, false, Event.NEVER);
-            }
-        }
-
-        void sampleOwnership(ShardMembership membership) {
-            samplers.forEach((shard, sampler) -> sampler.takeSample(() -> membership
-                    .getOwnership(shard)
-                    .filter(grant -> grant.getToken() == sampler.getToken().token())
-                    .isPresent()));
-        }
-    }
-
     ShardWorkload(RunRecord record, Workers workers, RecordingNamespace namespace) {
         this.record = record;
         this.workers = workers;
@@ -79,9 +35,9 @@ final class ShardWorkload {
             if (witness.isEmpty()) {
                 return;
             }
-            Listener listener = new Listener(witness.get());
+            RecordingShardListener listener = createListener(witness.get());
             ShardMembership membership =
-                    session.joinShardSet(SHARD_SET, SHARD_COUNT, listener.membershipName, listener);
+                    session.joinShardSet(SHARD_SET, SHARD_COUNT, namespace.getClientName(), listener);
             long endNanos = record.getNanos() + TimeUnit.MILLISECONDS.toNanos(random.nextInt(8000));
             while (workers.isRunning() && record.getNanos() < endNanos) {
                 listener.sampleOwnership(membership);
@@ -91,10 +47,14 @@ final class ShardWorkload {
         }
     }
 
+    private RecordingShardListener createListener(Leadership witness) {
+        return new RecordingShardListener(record, namespace, SHARD_SET, namespace.getClientName(), witness);
+    }
+
     /** Requires that all other workers have ended, so that a new member must receive every shard. */
     void observeCoverage() {
         try (Session session = namespace.getNamespace().openSession(Workers.LIVENESS_TIMEOUT.dividedBy(3))) {
-            Listener listener = new Listener(session.campaign("witness-" + session.getId(), ""));
+            RecordingShardListener listener = createListener(session.campaign("witness-" + session.getId(), ""));
             try (ShardMembership membership = session.joinShardSet(SHARD_SET, SHARD_COUNT, "last", listener)) {
                 Workers.waitUntil(() -> membership.getOwnedShards().size() == SHARD_COUNT);
                 record.addObservation(

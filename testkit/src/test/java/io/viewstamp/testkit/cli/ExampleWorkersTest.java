@@ -47,7 +47,8 @@ class ExampleWorkersTest {
     void noShardHasTwoOwnersWhileEachKindIsKilledAndPaused(@TempDir Path directory) throws Exception {
         Programs.requireInterpreters();
         logFile = Files.createFile(directory.resolve("workers.log"));
-        try (LocalCluster cluster = LocalCluster.start(new ClusterOptions(3).addJvmOptions("-XX:TieredStopAtLevel=1"))) {
+        try (LocalCluster cluster =
+                LocalCluster.start(new ClusterOptions(3).addJvmOptions("-XX:TieredStopAtLevel=1"))) {
             endpoints = String.join(",", cluster.getEndpoints());
             cluster.getClient().getNamespace("default").observeShardSet("routes", owners::set);
             startAllWorkers();
@@ -57,7 +58,9 @@ class ExampleWorkersTest {
                 sendSignal("node", signals.get(1));
                 waitForEvenWork("java");
                 sendSignal(signals.get(0) == Signal.STOP ? "python" : "node", Signal.CONT);
-                assertThat(List.of(workers.get("python").waitFor(), workers.get("node").waitFor()))
+                assertThat(List.of(
+                                workers.get("python").waitFor(),
+                                workers.get("node").waitFor()))
                         .containsExactlyInAnyOrder(Signal.KILL.getExitCode(), 3);
                 startAllWorkers();
             }
@@ -87,11 +90,19 @@ class ExampleWorkersTest {
     }
 
     private void startAllWorkers() {
-        startUnlessAlive("java", List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"),
-                "../examples/java/src/main/java/example/ShardWorker.java",
-                endpoints, "java", "routes", Integer.toString(SHARD_COUNT), Integer.toString(TTL_SECONDS)));
+        startUnlessAlive(
+                "java",
+                List.of(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        "../examples/java/src/main/java/example/ShardWorker.java",
+                        endpoints,
+                        "java",
+                        "routes",
+                        Integer.toString(SHARD_COUNT),
+                        Integer.toString(TTL_SECONDS)));
         startUnlessAlive("python", buildJoinCommand("python", "python3 ../examples/python/shard_worker.py"));
         startUnlessAlive("node", buildJoinCommand("node", "node ../examples/node/shard-worker.js"));
         waitForEvenWork("java", "python", "node");
@@ -105,9 +116,11 @@ class ExampleWorkersTest {
 
     private void startUnlessAlive(String name, List<String> command) {
         if (!workers.containsKey(name) || !workers.get(name).isAlive()) {
-            workers.put(name, ChildProcesses.start(new ProcessBuilder(command)
-                    .redirectErrorStream(true)
-                    .redirectOutput(Redirect.appendTo(logFile.toFile()))));
+            workers.put(
+                    name,
+                    ChildProcesses.start(new ProcessBuilder(command)
+                            .redirectErrorStream(true)
+                            .redirectOutput(Redirect.appendTo(logFile.toFile()))));
         }
     }
 
@@ -123,7 +136,8 @@ class ExampleWorkersTest {
                     shardCounts.merge(owner.workerName(), 1, Integer::sum);
                 }
             }
-            return List.of(names).stream().allMatch(name -> shardCounts.getOrDefault(name, 0) == SHARD_COUNT / names.length);
+            return List.of(names).stream()
+                    .allMatch(name -> shardCounts.getOrDefault(name, 0) == SHARD_COUNT / names.length);
         });
     }
 

@@ -96,13 +96,15 @@ class ShardsTest {
         cli.run("shards move operated 1 --to nobody").assertFailure(1, "nobody");
         cli.run("shards move operated 9 --to w").assertFailure(2, "9");
         cli.run("shards unpin operated 1").getText();
-        assertThat(namespace.getShardSetStatus("operated").shards().get(1).pinnedWorker()).isEmpty();
+        assertThat(namespace.getShardSetStatus("operated").shards().get(1).pinnedWorker())
+                .isEmpty();
         cli.run("shards resize operated --shards 1").getText();
         expectLines(worker, "handoff 1");
 
         cli.run("shards drain operated w").getText();
         expectLines(worker, "handoff 0");
-        assertThat(cli.run("shards status operated --workers").getText()).containsPattern("w +- +\\d+ +drained +\\d +0 +3 +2");
+        assertThat(cli.run("shards status operated --workers").getText())
+                .containsPattern("w +- +\\d+ +drained +\\d +0 +3 +2");
         cli.run("shards resume operated w").getText();
         expectLines(worker, "acquired 0");
         cli.run("shards evict operated w").getText();
@@ -146,7 +148,8 @@ class ShardsTest {
 
     @Test
     void exitOfTheCommandEndsTheMembership() throws Exception {
-        Process worker = startWorker("exiting --shards 1 --worker exiting --ttl 60s", "read -r _; printf %9000s x; exit 42");
+        Process worker =
+                startWorker("exiting --shards 1 --worker exiting --ttl 60s", "read -r _; printf %9000s x; exit 42");
         assertThat(CommandRunner.readLine(worker)).hasSize(9000);
         assertThat(worker.waitFor()).isEqualTo(42);
         assertThat(cli.run("session list").getText()).doesNotContain("exiting");
@@ -164,7 +167,8 @@ class ShardsTest {
 
     @Test
     void invalidOptionIsNamedAndChangesNothing() {
-        for (String option : List.of("--weight 0", "--max-shards 0", "--ttl 61s", "--rejoin-timeout 1s", "--instance-id ")) {
+        for (String option :
+                List.of("--weight 0", "--max-shards 0", "--ttl 61s", "--rejoin-timeout 1s", "--instance-id ")) {
             cli.run("shards join invalid --shards 1 --worker w " + option + " -- true")
                     .assertFailure(2, option.substring(0, option.indexOf(' ')));
         }
@@ -175,27 +179,31 @@ class ShardsTest {
     }
 
     private Process startWorker(String arguments, String script) {
-        return cli.startProcess(Stream.concat(
-                        Stream.of(("shards join " + arguments + " -- bash -c").split(" ", -1)), Stream.of(script))
-                .toArray(String[]::new));
+        return cli.startProcess(
+                Stream.concat(Stream.of(("shards join " + arguments + " -- bash -c").split(" ", -1)), Stream.of(script))
+                        .toArray(String[]::new));
     }
 
     private void expireSession(String holder) {
         cluster.getProxy().isolate(FaultProxy.CLIENTS);
-        Polling.waitUntil("the expiry of the session of " + holder, CommandRunner.TIMEOUT,
-                () -> namespace.listSessions().stream().noneMatch(session -> session.holder().equals(holder)));
+        Polling.waitUntil(
+                "the expiry of the session of " + holder,
+                CommandRunner.TIMEOUT,
+                () -> namespace.listSessions().stream()
+                        .noneMatch(session -> session.holder().equals(holder)));
     }
 
     private static ShardMembership joinAsSuccessor(Session session, String shardSet, Runnable onAcquired) {
-        return session.joinShardSet(shardSet, 1, "successor", ShardOptions.defaults().withInstanceId("pod"), new ShardListener() {
-            @Override
-            public void onAcquired(int shard, long token) {
-                onAcquired.run();
-            }
+        return session.joinShardSet(
+                shardSet, 1, "successor", ShardOptions.defaults().withInstanceId("pod"), new ShardListener() {
+                    @Override
+                    public void onAcquired(int shard, long token) {
+                        onAcquired.run();
+                    }
 
-            @Override
-            public void onReleased(int shard, LossReason reason) {}
-        });
+                    @Override
+                    public void onReleased(int shard, LossReason reason) {}
+                });
     }
 
     private static void expectLines(Process worker, String... expected) throws IOException {

@@ -195,7 +195,7 @@ class PromiseTest {
                 List.of(new ShardCallback("m", 1, true), new ShardCallback("m", 1, !valid));
             case ONE_GROUP,
                     ORDERED_LEADER_OBSERVATIONS,
-                    ALL_SHARDS_OWNED,
+                    ALL_SHARDS_OWNED, SHARD_TAKEOVER, SHARD_RELEASE_TIMEOUT, SHARD_EVICTION, SHARD_PINNING, SHARD_RESIZING, SHARD_OBSERVATIONS,
                     EPHEMERAL_KEYS,
                     REPLACEMENT_ENDS_SESSIONS,
                     BACKUP_CONTENT,

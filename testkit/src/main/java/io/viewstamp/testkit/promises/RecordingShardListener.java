@@ -1,0 +1,108 @@
+package io.viewstamp.testkit.promises;
+
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.testkit.promises.Event.ShardCallback;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Records the callbacks and grants of one membership, and makes a fenced write in each handoff.
+ *
+ * <p>A grant lasts until onReleased returns, unless the session's deadline passes first. The witness is a grant of an
+ * uncontended election in the same session: while it is held, no deadline has passed.
+ */
+final class RecordingShardListener implements ShardListener {
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final RunRecord record;
+    private final RecordingNamespace namespace;
+    private final String shardSet;
+    private final String workerName;
+    private final Leadership witness;
+    private final Map<Integer, GrantSampler> samplers = new ConcurrentHashMap<>();
+    private volatile long earliestTimeoutNanos = Event.NEVER;
+    private volatile boolean blocksReleases;
+    private volatile boolean revoked;
+    private volatile boolean replaced;
+
+    RecordingShardListener(RunRecord record, RecordingNamespace namespace, String shardSet, String workerName, Leadership witness) {
+        this.record = record;
+        this.namespace = namespace;
+        this.shardSet = shardSet;
+        this.workerName = workerName;
+        this.witness = witness;
+    }
+
+    @Override
+    public void onAcquired(int shard, long token) {
+        recordCallback(shard, true);
+        GrantSampler sampler = new GrantSampler(record, namespace, FencingToken.forShard(shardSet, shard, token));
+        sampler.takeSample(this::holdsGrants);
+        samplers.put(shard, sampler);
+    }
+
+    @Override
+    public void onReleased(int shard) {
+        GrantSampler sampler = samplers.remove(shard);
+        if (sampler != null) {
+            while (blocksReleases) {
+                sampler.takeSample(this::holdsGrants);
+                Workers.sleepMillis(5);
+            }
+            // After a release timeout or an eviction the token is stale, and the write must be fenced.
+            if (sampler.takeSample(this::holdsGrants) || revoked || earliestTimeoutNanos != Event.NEVER) {
+                namespace.putKey(RecordingNamespace.DATA + "shard/" + (100 + shard), sampler.getToken(), WRITE_TIMEOUT).join();
+                sampler.takeSample(this::holdsGrants);
+            }
+            sampler.recordGrant(true, revoked, Event.NEVER);
+        }
+        recordCallback(shard, false);
+    }
+
+    @Override
+    public void onReplaced() {
+        replaced = true;
+    }
+
+    boolean isReplaced() {
+        return replaced;
+    }
+
+    boolean hasLostSession() {
+        return !witness.isLeader();
+    }
+
+    /** Must precede the revocation of the session. */
+    void expectRevocation() {
+        revoked = true;
+    }
+
+    /** Makes onReleased hang. No release may be pending, so that every grant lasts for {@code releaseTimeout} from now. */
+    void blockReleases(Duration releaseTimeout) {
+        earliestTimeoutNanos = record.getNanos() + releaseTimeout.toNanos();
+        blocksReleases = true;
+    }
+
+    void unblockReleases() {
+        blocksReleases = false;
+    }
+
+    void sampleOwnership(ShardMembership membership) {
+        samplers.forEach((shard, sampler) -> sampler.takeSample(() -> membership
+                .getOwnership(shard)
+                .filter(grant -> grant.getToken() == sampler.getToken().token())
+                .isPresent()));
+    }
+
+    private boolean holdsGrants() {
+        return witness.isLeader() && record.getNanos() < earliestTimeoutNanos;
+    }
+
+    private void recordCallback(int shard, boolean acquired) {
+        record.addEvent(new ShardCallback(shardSet + "/" + workerName, shard, acquired));
+    }
+}

@@ -1,0 +1,213 @@
+package io.viewstamp.testkit.promises;
+
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.ShardOwner;
+import io.viewstamp.client.ShardOwners;
+import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operation on a new shard set, whose workers have clients of their own. All grants are recorded for the checks of
+ * exclusion and fencing. The operation's result is checked unless a fault has cost a worker its grants.
+ */
+final class ShardScenario {
+    static final List<Promise> PROMISES = List.of(
+            Promise.SHARD_TAKEOVER, Promise.SHARD_RELEASE_TIMEOUT, Promise.SHARD_EVICTION, Promise.SHARD_PINNING, Promise.SHARD_RESIZING);
+
+    /** Outlasts most faults, so that an operation has to complete across them. */
+    static final Duration LONG_TTL = Duration.ofSeconds(30);
+
+    private static final Duration RELEASE_TIMEOUT = Duration.ofMillis(500);
+    private static final int SHARD_COUNT = 6;
+
+    private record Member(ShardMembership membership, RecordingShardListener listener) {
+        Map<Integer, Long> getTokens() {
+            Map<Integer, Long> tokens = new TreeMap<>();
+            for (int shard : membership.getOwnedShards()) {
+                membership.getOwnership(shard).ifPresent(grant -> tokens.put(shard, grant.getToken()));
+            }
+            return tokens;
+        }
+
+        int countShards() {
+            return membership.getOwnedShards().size();
+        }
+    }
+
+    private final RunRecord record;
+    private final LocalCluster cluster;
+    private final Promise promise;
+    private final Duration ttl;
+    private final Random random;
+    private final String shardSet;
+    private final ShardSetAdmin admin;
+
+    /** The members whose sessions must last for the result to be checked. */
+    private final List<Member> members = new ArrayList<>();
+
+    private final Deque<Runnable> cleanups = new ArrayDeque<>();
+    private volatile @Nullable ShardOwners observedOwners;
+
+    ShardScenario(RunRecord record, LocalCluster cluster, Promise promise, Duration ttl, Random random) {
+        this.record = record;
+        this.cluster = cluster;
+        this.promise = promise;
+        this.ttl = ttl;
+        this.random = random;
+        this.shardSet = promise.getId() + record.createId();
+        this.admin = cluster.getClient().getNamespace(TestCluster.WIDE).getShardSetAdmin(shardSet);
+    }
+
+    /** Throws a {@link ViewstampException} if a fault prevents the check. */
+    void runScenario() {
+        try {
+            cleanups.push(connectClient().getNamespace().observeShardSet(shardSet, owners -> observedOwners = owners)::close);
+            Member first = joinSet("a", ttl, ShardOptions.defaults());
+            Member second = joinSet(
+                    "b",
+                    promise == Promise.SHARD_EVICTION ? ElectionWorkload.TTL : ttl,
+                    promise == Promise.SHARD_RELEASE_TIMEOUT
+                            ? ShardOptions.defaults().withReleaseTimeout(RELEASE_TIMEOUT)
+                            : ShardOptions.defaults());
+            expectCondition(Promise.ALL_SHARDS_OWNED, "an even split", () -> first.countShards() == SHARD_COUNT / 2 && second.countShards() == SHARD_COUNT / 2);
+            switch (promise) {
+                case SHARD_TAKEOVER -> checkTakeover(first, second);
+                case SHARD_RELEASE_TIMEOUT -> checkReleaseTimeout(first, second);
+                case SHARD_EVICTION -> checkEviction(first, second);
+                case SHARD_PINNING -> checkPinning(second);
+                case SHARD_RESIZING -> checkResizing();
+                default -> throw new IllegalArgumentException("promise=" + promise + " has no shard scenario");
+            }
+            expectCondition(Promise.SHARD_OBSERVATIONS, "the observer has the owners' tokens", () -> getObservedTokens().equals(getOwnedTokens()));
+        } finally {
+            cleanups.forEach(Runnable::run);
+        }
+    }
+
+    private void checkTakeover(Member bystander, Member predecessor) {
+        Map<Integer, Long> bystanderTokens = bystander.getTokens();
+        List<Integer> shards = predecessor.membership().getOwnedShards();
+        Member successor = joinSet("b", ttl, ShardOptions.defaults());
+        expectCondition(promise, "only the predecessor's shards moved, and it was told",
+                () -> successor.membership().getOwnedShards().equals(shards)
+                        && predecessor.listener().isReplaced()
+                        && bystander.getTokens().equals(bystanderTokens));
+    }
+
+    private void checkReleaseTimeout(Member healthy, Member hung) {
+        hung.listener().blockReleases(RELEASE_TIMEOUT);
+        applyChange(() -> admin.drainWorker("b"));
+        expectCondition(promise, "the hung worker's shards moved", () -> healthy.countShards() == SHARD_COUNT);
+        applyChange(() -> admin.resumeWorker("b"));
+        hung.listener().unblockReleases();
+        expectCondition(promise, "the worker got shards once its callbacks had returned", () -> hung.countShards() == SHARD_COUNT / 2);
+    }
+
+    private void checkEviction(Member remaining, Member evicted) {
+        members.remove(evicted);
+        evicted.listener().expectRevocation();
+        admin.evictWorker("b");
+        expectCondition(promise, "the evicted worker's shards moved", () -> {
+            evicted.listener().sampleOwnership(evicted.membership());
+            return remaining.countShards() == SHARD_COUNT;
+        });
+    }
+
+    private void checkPinning(Member target) {
+        int pinCount = SHARD_COUNT - 2;
+        IntStream.range(0, pinCount).forEach(shard -> applyChange(() -> admin.pinShard(shard, "b")));
+        expectCondition(promise, "the pinned shards moved", () -> IntStream.range(0, pinCount).allMatch(target.membership()::isOwner));
+        Map<Integer, Long> pinnedTokens = new TreeMap<>(target.getTokens()).headMap(pinCount);
+        Member added = joinSet("c", ttl, ShardOptions.defaults());
+        expectCondition(promise, "balancing left the pinned shards", () -> added.countShards() > 0 && target.getTokens().equals(pinnedTokens));
+        IntStream.range(0, pinCount).forEach(shard -> applyChange(() -> admin.unpinShard(shard)));
+        expectCondition(promise, "unpinned shards were balanced", () -> members.stream().allMatch(member -> member.countShards() == SHARD_COUNT / 3));
+    }
+
+    /** Grows without waiting for the releases of the shrink, which is when a shard could get a second owner. */
+    private void checkResizing() {
+        int finalCount = 1 + random.nextInt(2 * SHARD_COUNT);
+        for (int shardCount : List.of(1, 2 * SHARD_COUNT, finalCount)) {
+            applyChange(() -> admin.resize(shardCount));
+        }
+        List<Integer> shards = IntStream.range(0, finalCount).boxed().toList();
+        expectCondition(promise, "exactly the shards of the new count are owned", () -> List.copyOf(getOwnedTokens().keySet()).equals(shards));
+    }
+
+    private RecordingNamespace connectClient() {
+        String label = PromiseRun.CLIENT_NAMES.get(random.nextInt(PromiseRun.CLIENT_NAMES.size()));
+        ViewstampClient client = cluster.newProxiedClientBuilder(label).build();
+        cleanups.push(client::close);
+        return new RecordingNamespace(record, label + record.createId(), client.getNamespace(TestCluster.WIDE));
+    }
+
+    private Member joinSet(String instanceId, Duration sessionTtl, ShardOptions options) {
+        RecordingNamespace namespace = connectClient();
+        Session session = namespace.getNamespace().openSession(sessionTtl);
+        Leadership witness = session.campaign("witness-" + session.getId(), "");
+        String name = namespace.getClientName();
+        RecordingShardListener listener = new RecordingShardListener(record, namespace, shardSet, name, witness);
+        cleanups.push(listener::unblockReleases);
+        members.add(new Member(session.joinShardSet(shardSet, SHARD_COUNT, name, options.withInstanceId(instanceId), listener), listener));
+        return members.getLast();
+    }
+
+    private Map<Integer, Long> getOwnedTokens() {
+        Map<Integer, Long> tokens = new TreeMap<>();
+        members.forEach(member -> tokens.putAll(member.getTokens()));
+        return tokens;
+    }
+
+    private Map<Integer, Long> getObservedTokens() {
+        ShardOwners owners = observedOwners;
+        Map<Integer, Long> tokens = new TreeMap<>();
+        for (int shard = 0; owners != null && shard < 2 * SHARD_COUNT; shard++) {
+            ShardOwner owner = owners.getOwner(shard).orElse(null);
+            if (owner != null) {
+                tokens.put(shard, owner.token());
+            }
+        }
+        return tokens;
+    }
+
+    /** Repeats an idempotent command until it is confirmed. */
+    private void applyChange(Runnable change) {
+        expectCondition(Promise.AUTOMATIC_RECOVERY, "an operator's command succeeded", () -> {
+            change.run();
+            return true;
+        });
+    }
+
+    /** Waits for {@code condition} and records whether it came true. Throws if a member has lost its grants. */
+    private void expectCondition(Promise checked, String description, BooleanSupplier condition) {
+        boolean isMet = Workers.waitUntil(() -> {
+            members.forEach(member -> member.listener().sampleOwnership(member.membership()));
+            return hasLostSession() || condition.getAsBoolean();
+        });
+        if (hasLostSession()) {
+            throw ViewstampException.of(FailureCode.UNAVAILABLE, "a worker of " + shardSet + " has lost its grants");
+        }
+        record.addObservation(checked, description + " in " + shardSet, true, isMet);
+    }
+
+    private boolean hasLostSession() {
+        return members.stream().anyMatch(member -> member.listener().hasLostSession());
+    }
+}
