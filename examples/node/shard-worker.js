@@ -1,4 +1,5 @@
 // A worker that runs under `viewstamp shards join`. See ../README.md.
+// Standard output carries the answers, so the log goes to standard error.
 'use strict';
 
 const readline = require('node:readline');
@@ -11,13 +12,13 @@ const tasksByShard = new Map();
 // Replace this with real work. Pass the token to every other system that the work changes.
 async function processShard(shard, token, signal) {
   for (;;) {
-    console.log(`working shard=${shard} token=${token}`);
+    console.error(`working shard=${shard} token=${token}`);
     await sleep(STEP_INTERVAL_MILLIS, null, { signal });
   }
 }
 
 function acquireShard({ shard, token }) {
-  console.log(`acquired shard=${shard} token=${token}`);
+  console.error(`acquired shard=${shard} token=${token}`);
   const controller = new AbortController();
   const stopped = processShard(shard, token, controller.signal).catch((error) => {
     if (error.name !== 'AbortError') throw error;
@@ -31,7 +32,7 @@ async function releaseShard({ shard, reason }) {
   controller.abort();
   // The answer lets the shard move, so the work must have stopped first.
   await stopped;
-  console.log(`released shard=${shard} reason=${reason}`);
+  console.error(`released shard=${shard} reason=${reason}`);
   console.log(JSON.stringify({ event: 'released', shard }));
 }
 

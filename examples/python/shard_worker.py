@@ -6,18 +6,16 @@ import threading
 
 STEP_INTERVAL_SECONDS = 0.5
 
-output_lock = threading.Lock()
 
-
-def print_line(line):
-    with output_lock:
-        print(line, flush=True)
+def log_line(line):
+    """Standard output carries the answers, so the log goes to standard error."""
+    sys.stderr.write(line + "\n")
 
 
 def process_shard(shard, token, stop_event):
     """Replace this with real work. Pass the token to every other system that the work changes."""
     while not stop_event.is_set():
-        print_line(f"working shard={shard} token={token}")
+        log_line(f"working shard={shard} token={token}")
         stop_event.wait(STEP_INTERVAL_SECONDS)
 
 
@@ -28,7 +26,7 @@ def main():
         message = json.loads(line)
         if message["event"] == "acquired":
             shard, token = message["shard"], message["token"]
-            print_line(f"acquired shard={shard} token={token}")
+            log_line(f"acquired shard={shard} token={token}")
             stop_event = threading.Event()
             thread = threading.Thread(target=process_shard, args=(shard, token, stop_event), daemon=True)
             tasks_by_shard[shard] = (thread, stop_event)
@@ -39,8 +37,8 @@ def main():
             stop_event.set()
             # The answer lets the shard move, so the work must have stopped first.
             thread.join()
-            print_line(f"released shard={shard} reason={message['reason']}")
-            print_line(json.dumps({"event": "released", "shard": shard}))
+            log_line(f"released shard={shard} reason={message['reason']}")
+            print(json.dumps({"event": "released", "shard": shard}), flush=True)
 
 
 if __name__ == "__main__":

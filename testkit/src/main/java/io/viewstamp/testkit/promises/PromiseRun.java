@@ -90,6 +90,7 @@ final class PromiseRun {
             workers.startWorker(promise.getId(), stepRandom -> {
                 Duration ttl = stepRandom.nextBoolean() ? ElectionWorkload.TTL : ShardScenario.LONG_TTL;
                 new ShardScenario(record, target.getCluster(), promise, ttl, stepRandom).runScenario();
+                Workers.sleepMillis(stepRandom.nextInt(1000));
             });
         }
         KeyWorkload large = new KeyWorkload(target.getNamespace(CLIENT_NAMES.getFirst(), TestCluster.MOVING));
@@ -138,10 +139,24 @@ final class PromiseRun {
         Workers.sleepMillis(random.nextInt(500));
     }
 
+    /** In a short run, faults can interrupt every attempt of a scenario. */
+    private void completeShardScenarios() {
+        for (Promise promise : ShardScenario.PROMISES) {
+            if (record.getEvents(Event.Observation.class).stream().noneMatch(event -> event.promise() == promise)) {
+                Workers.waitUntil(() -> {
+                    new ShardScenario(record, target.getCluster(), promise, ShardScenario.LONG_TTL, random)
+                            .runScenario();
+                    return true;
+                });
+            }
+        }
+    }
+
     private void readFinalState() {
         LocalCluster cluster = target.getCluster();
         target.healCluster();
         createShardWorkload("last").observeCoverage();
+        completeShardScenarios();
         Namespace abandoned = target.getClient("last").getNamespace(TestCluster.FIXED);
         Workers.retryCall(() -> abandoned
                 .withSession(abandoned.openSession(ElectionWorkload.TTL))

@@ -29,7 +29,8 @@ final class RecordingShardListener implements ShardListener {
     private volatile boolean revoked;
     private volatile boolean replaced;
 
-    RecordingShardListener(RunRecord record, RecordingNamespace namespace, String shardSet, String workerName, Leadership witness) {
+    RecordingShardListener(
+            RunRecord record, RecordingNamespace namespace, String shardSet, String workerName, Leadership witness) {
         this.record = record;
         this.namespace = namespace;
         this.shardSet = shardSet;
@@ -55,7 +56,9 @@ final class RecordingShardListener implements ShardListener {
             }
             // After a release timeout or an eviction the token is stale, and the write must be fenced.
             if (sampler.takeSample(this::holdsGrants) || revoked || earliestTimeoutNanos != Event.NEVER) {
-                namespace.putKey(RecordingNamespace.DATA + "shard/" + (100 + shard), sampler.getToken(), WRITE_TIMEOUT).join();
+                namespace
+                        .putKey(RecordingNamespace.DATA + "shard/" + (100 + shard), sampler.getToken(), WRITE_TIMEOUT)
+                        .join();
                 sampler.takeSample(this::holdsGrants);
             }
             sampler.recordGrant(true, revoked, Event.NEVER);

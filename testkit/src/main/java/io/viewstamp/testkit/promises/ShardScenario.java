@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardScenario {
     static final List<Promise> PROMISES = List.of(
-            Promise.SHARD_TAKEOVER, Promise.SHARD_RELEASE_TIMEOUT, Promise.SHARD_EVICTION, Promise.SHARD_PINNING, Promise.SHARD_RESIZING);
+            Promise.SHARD_TAKEOVER,
+            Promise.SHARD_RELEASE_TIMEOUT,
+            Promise.SHARD_EVICTION,
+            Promise.SHARD_PINNING,
+            Promise.SHARD_RESIZING);
 
     /** Outlasts most faults, so that an operation has to complete across them. */
     static final Duration LONG_TTL = Duration.ofSeconds(30);
@@ -78,7 +82,8 @@ final class ShardScenario {
     /** Throws a {@link ViewstampException} if a fault prevents the check. */
     void runScenario() {
         try {
-            cleanups.push(connectClient().getNamespace().observeShardSet(shardSet, owners -> observedOwners = owners)::close);
+            cleanups.push(
+                    connectClient().getNamespace().observeShardSet(shardSet, owners -> observedOwners = owners)::close);
             Member first = joinSet("a", ttl, ShardOptions.defaults());
             Member second = joinSet(
                     "b",
@@ -86,7 +91,10 @@ final class ShardScenario {
                     promise == Promise.SHARD_RELEASE_TIMEOUT
                             ? ShardOptions.defaults().withReleaseTimeout(RELEASE_TIMEOUT)
                             : ShardOptions.defaults());
-            expectCondition(Promise.ALL_SHARDS_OWNED, "an even split", () -> first.countShards() == SHARD_COUNT / 2 && second.countShards() == SHARD_COUNT / 2);
+            expectCondition(
+                    Promise.ALL_SHARDS_OWNED,
+                    "an even split",
+                    () -> first.countShards() == SHARD_COUNT / 2 && second.countShards() == SHARD_COUNT / 2);
             switch (promise) {
                 case SHARD_TAKEOVER -> checkTakeover(first, second);
                 case SHARD_RELEASE_TIMEOUT -> checkReleaseTimeout(first, second);
@@ -95,7 +103,10 @@ final class ShardScenario {
                 case SHARD_RESIZING -> checkResizing();
                 default -> throw new IllegalArgumentException("promise=" + promise + " has no shard scenario");
             }
-            expectCondition(Promise.SHARD_OBSERVATIONS, "the observer has the owners' tokens", () -> getObservedTokens().equals(getOwnedTokens()));
+            expectCondition(
+                    Promise.SHARD_OBSERVATIONS,
+                    "the observer has the owners' tokens",
+                    () -> getObservedTokens().equals(getOwnedTokens()));
         } finally {
             cleanups.forEach(Runnable::run);
         }
@@ -105,7 +116,9 @@ final class ShardScenario {
         Map<Integer, Long> bystanderTokens = bystander.getTokens();
         List<Integer> shards = predecessor.membership().getOwnedShards();
         Member successor = joinSet("b", ttl, ShardOptions.defaults());
-        expectCondition(promise, "only the predecessor's shards moved, and it was told",
+        expectCondition(
+                promise,
+                "only the predecessor's shards moved, and it was told",
                 () -> successor.membership().getOwnedShards().equals(shards)
                         && predecessor.listener().isReplaced()
                         && bystander.getTokens().equals(bystanderTokens));
@@ -117,7 +130,10 @@ final class ShardScenario {
         expectCondition(promise, "the hung worker's shards moved", () -> healthy.countShards() == SHARD_COUNT);
         applyChange(() -> admin.resumeWorker("b"));
         hung.listener().unblockReleases();
-        expectCondition(promise, "the worker got shards once its callbacks had returned", () -> hung.countShards() == SHARD_COUNT / 2);
+        expectCondition(
+                promise,
+                "the worker got shards once its callbacks had returned",
+                () -> hung.countShards() == SHARD_COUNT / 2);
     }
 
     private void checkEviction(Member remaining, Member evicted) {
@@ -133,12 +149,21 @@ final class ShardScenario {
     private void checkPinning(Member target) {
         int pinCount = SHARD_COUNT - 2;
         IntStream.range(0, pinCount).forEach(shard -> applyChange(() -> admin.pinShard(shard, "b")));
-        expectCondition(promise, "the pinned shards moved", () -> IntStream.range(0, pinCount).allMatch(target.membership()::isOwner));
+        expectCondition(
+                promise,
+                "the pinned shards moved",
+                () -> IntStream.range(0, pinCount).allMatch(target.membership()::isOwner));
         Map<Integer, Long> pinnedTokens = new TreeMap<>(target.getTokens()).headMap(pinCount);
         Member added = joinSet("c", ttl, ShardOptions.defaults());
-        expectCondition(promise, "balancing left the pinned shards", () -> added.countShards() > 0 && target.getTokens().equals(pinnedTokens));
+        expectCondition(
+                promise,
+                "balancing left the pinned shards",
+                () -> added.countShards() > 0 && target.getTokens().equals(pinnedTokens));
         IntStream.range(0, pinCount).forEach(shard -> applyChange(() -> admin.unpinShard(shard)));
-        expectCondition(promise, "unpinned shards were balanced", () -> members.stream().allMatch(member -> member.countShards() == SHARD_COUNT / 3));
+        expectCondition(
+                promise,
+                "unpinned shards were balanced",
+                () -> members.stream().allMatch(member -> member.countShards() == SHARD_COUNT / 3));
     }
 
     /** Grows without waiting for the releases of the shrink, which is when a shard could get a second owner. */
@@ -148,7 +173,10 @@ final class ShardScenario {
             applyChange(() -> admin.resize(shardCount));
         }
         List<Integer> shards = IntStream.range(0, finalCount).boxed().toList();
-        expectCondition(promise, "exactly the shards of the new count are owned", () -> List.copyOf(getOwnedTokens().keySet()).equals(shards));
+        expectCondition(
+                promise,
+                "exactly the shards of the new count are owned",
+                () -> List.copyOf(getOwnedTokens().keySet()).equals(shards));
     }
 
     private RecordingNamespace connectClient() {
@@ -165,7 +193,9 @@ final class ShardScenario {
         String name = namespace.getClientName();
         RecordingShardListener listener = new RecordingShardListener(record, namespace, shardSet, name, witness);
         cleanups.push(listener::unblockReleases);
-        members.add(new Member(session.joinShardSet(shardSet, SHARD_COUNT, name, options.withInstanceId(instanceId), listener), listener));
+        members.add(new Member(
+                session.joinShardSet(shardSet, SHARD_COUNT, name, options.withInstanceId(instanceId), listener),
+                listener));
         return members.getLast();
     }
 

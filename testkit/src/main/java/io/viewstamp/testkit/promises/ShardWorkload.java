@@ -1,16 +1,11 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Session;
-import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
-import io.viewstamp.testkit.promises.Event.ShardCallback;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** One worker that repeatedly joins a shard set, writes with its shards' tokens, and leaves. */
