@@ -106,3 +106,12 @@ while a task waited. 409b954 and 949b390 fix these; an incoming peer connection 
 
 `RotationTest` failed once during this work. It expected every node to log a closed connection, but gave only one node a connection that no other
 closes first. It now gives one to each, and a second reader found it at least as strict.
+
+## Peer connections during a rotation
+
+A connection keeps the certificates of its handshake, so removing the old CA closed all peer connections at once, as their
+common expiry would. With five nodes of eight loops on two shared cores, heartbeats timed out behind the handshakes and 8 of 9
+groups changed their view. Unpinned on 32 cores none did, which had hidden the defect.
+
+Exempting peers from the check would keep a stolen node key connected. Opening each replacement before closing the old
+connection needs a second state in `PeerLink`. Instead a node that loads a new certificate closes one earlier peer connection every 100 ms.

@@ -69,6 +69,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        DnsCache.applyNegativeTtl();
         Terminal terminal = Terminal.ofProcess();
         Optional<String> decodingError = ProcessLocale.findDecodingError(arguments);
         if (decodingError.isPresent()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Terminal;
+import io.viewstamp.cli.security.AccessFile;
 import io.viewstamp.protocol.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -168,6 +169,17 @@ class UsageTest {
         assertUsageError(runServer("zone ="), "node.toml:4: invalid TOML");
         environment.put("VIEWSTAMP_ADVERTISE", "nowhere");
         assertUsageError(runServer(""), "environment variable VIEWSTAMP_ADVERTISE");
+    }
+
+    @Test
+    void tomlFilesMayBeginWithAByteOrderMark() throws IOException {
+        String mark = Character.toString(0xFEFF);
+        Path file = Files.writeString(directory.resolve("node.toml"), mark + "name = 'n1'\r\n");
+
+        assertUsageError(runCommand("server", "--config=" + file), "--listen is required");
+        assertThat(AccessFile.parsePolicy(mark + "[clients.worker]\r\nread = ['*']\r\n")
+                        .clientsByName())
+                .containsOnlyKeys("worker");
     }
 
     @Test

@@ -11,13 +11,12 @@ import java.io.IOException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.List;
 
 /** One version of a node's {@link TlsFiles}. */
 record NodeCredentials(
         ClusterTrustManager trustManager,
-        Instant expiry,
+        X509Certificate certificate,
         SslContext outboundContext,
         SslContext inboundContext,
         SslContext inboundHttp2Context) {
@@ -44,7 +43,7 @@ record NodeCredentials(
                 .trustManager(trustManager);
         return new NodeCredentials(
                 trustManager,
-                chain.get(0).getNotAfter().toInstant(),
+                chain.get(0),
                 ClientTls.createBuilder(trustManager).keyManager(key, chain).build(),
                 inbound.build(),
                 inbound.applicationProtocolConfig(new ApplicationProtocolConfig(

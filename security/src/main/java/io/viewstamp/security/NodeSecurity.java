@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeSecurity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
     private static final long CHECK_INTERVAL_MILLIS = 500;
+    private static final long REPLACEMENT_INTERVAL_MILLIS = 100;
     private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
 
     /**
@@ -82,17 +84,17 @@ public final class NodeSecurity implements AutoCloseable {
 
     /** Appends the TLS handler to the pipeline of an accepted channel. */
     public Authenticator secureInbound(Channel channel) {
-        return secureChannel(channel, credentials.getValue().inboundContext());
+        return secureChannel(channel, NodeCredentials::inboundContext);
     }
 
     /** As {@link #secureInbound}, and selects HTTP/2 in the handshake. */
     public Authenticator secureInboundHttp2(Channel channel) {
-        return secureChannel(channel, credentials.getValue().inboundHttp2Context());
+        return secureChannel(channel, NodeCredentials::inboundHttp2Context);
     }
 
     /** Appends the TLS handler to the pipeline of a channel to another node. */
     public Authenticator secureOutbound(Channel channel) {
-        return secureChannel(channel, credentials.getValue().outboundContext());
+        return secureChannel(channel, NodeCredentials::outboundContext);
     }
 
     /** Returns the node's certificate for an embedded client, which has all rights and must check its callers'. */
@@ -102,20 +104,26 @@ public final class NodeSecurity implements AutoCloseable {
 
     /** Returns the end of the validity of the node's current certificate. */
     public Instant getCertificateExpiry() {
-        return credentials.getValue().expiry();
+        return credentials.getValue().certificate().getNotAfter().toInstant();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private Authenticator secureChannel(Channel channel, SslContext context) {
+    private Authenticator secureChannel(Channel channel, Function<NodeCredentials, SslContext> contextSelector) {
+        NodeCredentials current = credentials.getValue();
+        SslContext context = contextSelector.apply(current);
         SslHandler handler = handshakeScheduler.addTlsHandler(channel, context, context.isClient());
-        TlsAuthenticator authenticator = new TlsAuthenticator(channel, handler, () -> verifier);
+        TlsAuthenticator authenticator = new TlsAuthenticator(channel, handler, current.certificate(), () -> verifier);
         connections.add(authenticator);
         channel.closeFuture().addListener(future -> connections.remove(authenticator));
         return authenticator;
     }
 
     private void runChecks() {
+        X509Certificate previousCertificate = credentials.getValue().certificate();
         credentials.reloadFiles(true);
+        if (!credentials.getValue().certificate().equals(previousCertificate)) {
+            replaceNextPeerConnection();
+        }
         policy.reloadFiles(true);
         Verifier loaded = new Verifier(credentials.getValue().trustManager(), policy.getValue());
         // An unchanged instance makes the comparison in each connection trivial.
@@ -124,6 +132,7 @@ public final class NodeSecurity implements AutoCloseable {
         }
         Instant now = Instant.now();
         int closedCount = 0;
+        int closedPeerCount = 0;
         String reason = "";
         int unusedCount = 0;
         for (TlsAuthenticator connection : connections) {
@@ -135,12 +144,35 @@ public final class NodeSecurity implements AutoCloseable {
             } catch (AuthenticationException | RuntimeException e) {
                 connection.closeChannel();
                 closedCount++;
+                closedPeerCount += connection.isPeerConnection() ? 1 : 0;
                 reason = String.valueOf(e.getMessage());
             }
         }
         if (closedCount > 0) {
-            LOG.info("Closed {} connections; the last one because {}", closedCount, reason);
+            LOG.info(
+                    "Closed {} connections ({} to other nodes); the last one because {}",
+                    closedCount,
+                    closedPeerCount,
+                    reason);
         }
+    }
+
+    /**
+     * Closes the peer connections that have an earlier certificate, one at a time. When it expires or its CA is removed,
+     * all would close at once, and heartbeats would time out behind the handshakes.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task fails only after close().
+    private void replaceNextPeerConnection() {
+        X509Certificate certificate = credentials.getValue().certificate();
+        for (TlsAuthenticator connection : connections) {
+            if (connection.isOutdatedPeerConnection(certificate)) {
+                connection.closeChannel();
+                checkExecutor.schedule(
+                        this::replaceNextPeerConnection, REPLACEMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                return;
+            }
+        }
+        LOG.info("All connections to other nodes use the new certificate");
     }
 
     private void warnOfExpiry() {

@@ -26,10 +26,15 @@ public final class Pem {
 
     /** Returns at least one certificate. */
     public static List<X509Certificate> parseCertificates(Path file, byte[] content) throws IOException {
+        String text = new String(content, StandardCharsets.UTF_8);
+        // The factory also accepts DER, which is not text.
+        byte[] encoded = text.contains("-----BEGIN")
+                ? ByteOrderMark.removeMarks(text).getBytes(StandardCharsets.UTF_8)
+                : content;
         try {
             List<X509Certificate> certificates =
                     CertificateFactory.getInstance("X.509")
-                            .generateCertificates(new ByteArrayInputStream(content))
+                            .generateCertificates(new ByteArrayInputStream(encoded))
                             .stream()
                             .map(X509Certificate.class::cast)
                             .toList();

@@ -22,6 +22,7 @@ final class TlsAuthenticator implements Authenticator {
 
     private final Channel channel;
     private final SslHandler handler;
+    private final X509Certificate ownCertificate;
     private final Supplier<Verifier> currentVerifier;
     private final long createdNanos = System.nanoTime();
 
@@ -29,9 +30,12 @@ final class TlsAuthenticator implements Authenticator {
     private final Map<String, Grant> grantsByToken = new HashMap<>(2);
 
     private volatile boolean hasNegotiatedHttp2;
+    private volatile boolean peerConnection;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Adding a listener has no result.
-    TlsAuthenticator(Channel channel, SslHandler handler, Supplier<Verifier> currentVerifier) {
+    TlsAuthenticator(
+            Channel channel, SslHandler handler, X509Certificate ownCertificate, Supplier<Verifier> currentVerifier) {
+        this.ownCertificate = ownCertificate;
         this.channel = channel;
         this.handler = handler;
         this.currentVerifier = currentVerifier;
@@ -53,6 +57,16 @@ final class TlsAuthenticator implements Authenticator {
                 || !identity.name().equals(nodeName)) {
             throw new AuthenticationException("the certificate is that of " + identity + ", not of the claimed node");
         }
+        peerConnection = true;
+    }
+
+    boolean isPeerConnection() {
+        return peerConnection;
+    }
+
+    /** True if another node knows this end by a certificate other than {@code currentCertificate}. */
+    boolean isOutdatedPeerConnection(X509Certificate currentCertificate) {
+        return peerConnection && !ownCertificate.equals(currentCertificate);
     }
 
     private synchronized Grant getGrant(String token) throws AuthenticationException {

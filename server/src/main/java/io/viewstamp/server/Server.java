@@ -66,8 +66,9 @@ public final class Server implements AutoCloseable {
      * @throws IOException if the port or the data directory cannot be used
      */
     public static Server start(ServerOptions options) throws IOException {
-        InetSocketAddress listenAddress =
-                SocketAddresses.resolveAddress(SocketAddresses.parseUnresolved(options.listenAddress()));
+        InetSocketAddress listenAddress = SocketAddresses.resolveAddresses(
+                        SocketAddresses.parseUnresolved(options.listenAddress()))
+                .getFirst();
         SocketAddresses.parseUnresolved(options.identity().advertisedAddress());
         options.identity().seeds().forEach(SocketAddresses::parseUnresolved);
         checkDataDirectory(options.dataDirectory());

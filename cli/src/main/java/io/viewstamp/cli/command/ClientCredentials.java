@@ -1,6 +1,7 @@
 package io.viewstamp.cli.command;
 
 import io.viewstamp.client.ClientBuilder;
+import io.viewstamp.security.ByteOrderMark;
 import io.viewstamp.security.ClientTls;
 import io.viewstamp.security.TlsFiles;
 import java.io.IOException;
@@ -88,7 +89,7 @@ final class ClientCredentials {
 
     private static String readToken(Path file) {
         try {
-            String token = Files.readString(file).strip();
+            String token = ByteOrderMark.removeMarks(Files.readString(file)).strip();
             if (!token.matches("\\p{Graph}{1,1024}")) {
                 throw CommandException.ofUsage(file + " does not contain one token of 1 to 1024 ASCII characters");
             }

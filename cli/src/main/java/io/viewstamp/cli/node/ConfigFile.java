@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.OptionSources;
+import io.viewstamp.security.ByteOrderMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ final class ConfigFile {
 
     private static JsonNode readFile(Path file) {
         try {
-            return new TomlMapper().readTree(Files.readString(file));
+            return new TomlMapper().readTree(ByteOrderMark.removeMarks(Files.readString(file)));
         } catch (JacksonException e) {
             String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
             throw CommandException.ofUsage(file + line + ": invalid TOML: " + e.getOriginalMessage());

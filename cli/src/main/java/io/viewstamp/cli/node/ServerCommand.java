@@ -12,8 +12,6 @@ import io.viewstamp.security.Identity;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,6 +129,8 @@ public final class ServerCommand extends BaseCommand {
     @Nullable
     Path configFile;
 
+    private final ListenHosts listenHosts = new ListenHosts();
+
     @Override
     protected void loadOptions(OptionSources sources) {
         sources.applyEnvironment(getTerminal().environment(), sources.listOptionNames());
@@ -152,13 +152,16 @@ public final class ServerCommand extends BaseCommand {
             if (httpAddress == null) {
                 runner.startNode(builder);
             } else {
-                runner.startMonitoredNode(builder, getLocalAddress().toString(), httpAddress);
+                runner.startMonitoredNode(
+                        builder,
+                        getLocalAddress().toString(),
+                        listenHosts.resolveAddress("--http-listen", httpAddress));
             }
             if (etcdAddresses != null) {
                 runner.startEtcdApi(
                         requireOption("--name", name),
                         getLocalAddress().toString(),
-                        etcdAddresses,
+                        etcdAddresses.stream().map(this::resolveEtcdAddress).toList(),
                         etcdDomain,
                         eventLoopCount);
             }
@@ -175,7 +178,9 @@ public final class ServerCommand extends BaseCommand {
         }
         HostAndPort listen = requireOption("--listen", listenAddress);
         ServerOptions.Builder builder = ServerOptions.createBuilder(
-                        nodeName, listen.toString(), requireOption("--data-directory", dataDirectory))
+                        nodeName,
+                        listenHosts.resolveAddress("--listen", listen).toString(),
+                        requireOption("--data-directory", dataDirectory))
                 .setSeeds(HostAndPort.formatAll(requireOption("--seeds", seeds)))
                 .setAdvertisedAddress(
                         Objects.requireNonNullElse(advertisedAddress, listen).toString())
@@ -231,10 +236,10 @@ public final class ServerCommand extends BaseCommand {
         HostAndPort listen = requireOption("--listen", listenAddress);
         return isWildcard("--listen", listen)
                 ? new HostAndPort(ClientCommand.DEFAULT_ENDPOINT.host(), listen.port())
-                : listen;
+                : listenHosts.resolveAddress("--listen", listen);
     }
 
-    /** Rejects a host that does not resolve, and one that needs TLS. */
+    /** Rejects a host that needs TLS. */
     private void checkListenAddress(String optionName, HostAndPort listen) {
         if (!isLoopback(optionName, listen) && !insecure && !securityOptions.isEnabled()) {
             throw CommandException.ofUsage(optionName + " " + listen
@@ -243,20 +248,16 @@ public final class ServerCommand extends BaseCommand {
         }
     }
 
-    private static List<InetAddress> resolveHost(String optionName, HostAndPort address) {
-        try {
-            return List.of(InetAddress.getAllByName(address.host()));
-        } catch (UnknownHostException e) {
-            throw CommandException.ofUsage(optionName + " " + address + " does not resolve to an IP address");
-        }
+    private boolean isWildcard(String optionName, HostAndPort address) {
+        return listenHosts.resolveHost(optionName, address).isAnyLocalAddress();
     }
 
-    private static boolean isWildcard(String optionName, HostAndPort address) {
-        return resolveHost(optionName, address).stream().anyMatch(InetAddress::isAnyLocalAddress);
+    private boolean isLoopback(String optionName, HostAndPort address) {
+        return listenHosts.resolveHost(optionName, address).isLoopbackAddress();
     }
 
-    private static boolean isLoopback(String optionName, HostAndPort address) {
-        return resolveHost(optionName, address).stream().allMatch(InetAddress::isLoopbackAddress);
+    private EtcdAddress resolveEtcdAddress(EtcdAddress listener) {
+        return new EtcdAddress(listener.namespace(), listenHosts.resolveAddress("--etcd-listen", listener.address()));
     }
 
     private static <T> T requireOption(String optionName, @Nullable T value) {

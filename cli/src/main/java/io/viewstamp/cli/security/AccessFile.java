@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.security.AccessPolicy;
+import io.viewstamp.security.ByteOrderMark;
 import io.viewstamp.security.Identity;
 import io.viewstamp.security.Principal;
 import io.viewstamp.security.Right;
@@ -55,7 +56,7 @@ public final class AccessFile {
 
     private static JsonNode parseToml(String text) {
         try {
-            return new TomlMapper().readTree(text);
+            return new TomlMapper().readTree(ByteOrderMark.removeMarks(text));
         } catch (JacksonException e) {
             String line =
                     e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();

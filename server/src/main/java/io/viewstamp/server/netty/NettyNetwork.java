@@ -7,7 +7,6 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadEventLoop;
@@ -25,10 +24,9 @@ import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.Network;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** TCP connections. {@link #initializeChannel} builds the pipeline of every connection, in either direction. */
 final class NettyNetwork implements Network {
-    private static final int CONNECT_TIMEOUT_MILLIS = 5000;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
     private final InetSocketAddress listenAddress;
@@ -48,7 +45,8 @@ final class NettyNetwork implements Network {
     private final @Nullable NodeSecurity security;
 
     /** Attempts share a lookup in progress, which bounds the resolver's queue while DNS does not answer. */
-    private final Map<InetSocketAddress, CompletableFuture<InetSocketAddress>> lookups = new ConcurrentHashMap<>();
+    private final Map<InetSocketAddress, CompletableFuture<List<InetSocketAddress>>> lookups =
+            new ConcurrentHashMap<>();
 
     NettyNetwork(
             InetSocketAddress listenAddress,
@@ -121,24 +119,24 @@ final class NettyNetwork implements Network {
                         loop);
     }
 
-    private CompletableFuture<InetSocketAddress> resolveAddress(String address) {
+    private CompletableFuture<List<InetSocketAddress>> resolveAddress(String address) {
         InetSocketAddress unresolved;
         try {
             unresolved = SocketAddresses.parseUnresolved(address);
             if (NetUtil.createByteArrayFromIpAddressString(unresolved.getHostString()) != null) {
-                return CompletableFuture.completedFuture(SocketAddresses.resolveAddress(unresolved));
+                return CompletableFuture.completedFuture(SocketAddresses.resolveAddresses(unresolved));
             }
         } catch (IllegalArgumentException | UnknownHostException e) {
             return CompletableFuture.failedFuture(e);
         }
-        CompletableFuture<InetSocketAddress> lookup = new CompletableFuture<>();
-        CompletableFuture<InetSocketAddress> running = lookups.putIfAbsent(unresolved, lookup);
+        CompletableFuture<List<InetSocketAddress>> lookup = new CompletableFuture<>();
+        CompletableFuture<List<InetSocketAddress>> running = lookups.putIfAbsent(unresolved, lookup);
         if (running != null) {
             return running;
         }
         resolverExecutor.execute(() -> {
             try {
-                lookup.complete(SocketAddresses.resolveAddress(unresolved));
+                lookup.complete(SocketAddresses.resolveAddresses(unresolved));
             } catch (UnknownHostException e) {
                 lookup.completeExceptionally(e);
             } finally {
@@ -148,35 +146,18 @@ final class NettyNetwork implements Network {
         return lookup;
     }
 
-    private void connectResolved(NettyEventLoop loop, InetSocketAddress address, ConnectionHandler handler) {
+    private void connectResolved(NettyEventLoop loop, List<InetSocketAddress> addresses, ConnectionHandler handler) {
         ChannelFactory<Channel> factory = Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
-        var _ = new Bootstrap()
+        Bootstrap bootstrap = new Bootstrap()
                 .group(loop.executor())
                 .channelFactory(factory)
                 .disableResolver()
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         initializeChannel(channel, handler, false);
                     }
-                })
-                .connect(address)
-                .addListener(result -> {
-                    if (!result.isSuccess()) {
-                        Throwable cause = result.cause();
-                        loop.execute(
-                                () -> handler.onClosed(classifyFailure(cause), String.valueOf(cause.getMessage())));
-                    }
                 });
-    }
-
-    /** Both transports report several errors as a ConnectException, and only a reset proves that no node listens. */
-    private static CloseCause classifyFailure(Throwable cause) {
-        String message = String.valueOf(cause.getMessage()).toLowerCase(Locale.ROOT);
-        boolean refused = cause instanceof ConnectException
-                && !(cause instanceof ConnectTimeoutException)
-                && (message.contains("refused") || message.contains("reset"));
-        return refused ? CloseCause.CLOSED_BY_REMOTE : CloseCause.UNREACHABLE;
+        new Connector(bootstrap, loop, addresses, handler).connectToNextAddress();
     }
 }

@@ -1,8 +1,11 @@
 package io.viewstamp.server.netty;
 
 import io.viewstamp.protocol.HostAndPort;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Converts HOST:PORT to socket addresses. */
 public final class SocketAddresses {
@@ -15,11 +18,9 @@ public final class SocketAddresses {
     }
 
     /** Blocks unless the host is an IP literal. */
-    public static InetSocketAddress resolveAddress(InetSocketAddress address) throws UnknownHostException {
-        InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-        if (resolved.isUnresolved()) {
-            throw new UnknownHostException("host=" + address.getHostString() + " does not resolve");
-        }
-        return resolved;
+    public static List<InetSocketAddress> resolveAddresses(InetSocketAddress address) throws UnknownHostException {
+        return Stream.of(InetAddress.getAllByName(address.getHostString()))
+                .map(resolved -> new InetSocketAddress(resolved, address.getPort()))
+                .toList();
     }
 }

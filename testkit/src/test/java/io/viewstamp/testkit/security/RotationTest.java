@@ -40,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RotationTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final Duration SESSION_TTL = Duration.ofSeconds(10);
+    private static final String BYTE_ORDER_MARK = Character.toString(0xFEFF);
     private static final int WORKER_COUNT = 8;
 
     @TempDir
@@ -77,7 +78,8 @@ class RotationTest {
                 waitForLogLines(cluster, "invalid TOML", 1);
                 waitForWrites(workers);
 
-                Files.writeString(caFile, oldCa + Files.readString(newFiles.caFile()));
+                Files.writeString(
+                        caFile, BYTE_ORDER_MARK + oldCa + BYTE_ORDER_MARK + Files.readString(newFiles.caFile()));
                 waitForLogLines(cluster, "Reloaded", 1);
                 waitForWrites(workers);
 
@@ -87,9 +89,9 @@ class RotationTest {
                 }
                 copyCredential(newFiles, live.getFiles(ClusterCredentials.ADMIN));
                 waitForLogLines(cluster, "Reloaded", 2);
+                waitForLogLines(cluster, "other nodes use the new certificate", 1);
                 waitForWrites(workers);
 
-                // Without these, the other nodes may close all old connections of the node that reloads last.
                 try (RawConnection first = openConnection(cluster, 0, oldFiles);
                         RawConnection second = openConnection(cluster, 1, oldFiles);
                         RawConnection third = openConnection(cluster, 2, oldFiles)) {
@@ -100,6 +102,12 @@ class RotationTest {
                                 .isInstanceOf(IOException.class)
                                 .isNotInstanceOf(SocketTimeoutException.class);
                     }
+                }
+                for (LocalNode node : cluster.getNodes()) {
+                    assertThat(Files.readAllLines(node.getLogFile()))
+                            .filteredOn(line -> line.contains("NodeSecurity - Closed"))
+                            .isNotEmpty()
+                            .allMatch(line -> line.contains("(0 to other nodes)"));
                 }
                 // A session that had stopped renewing would have expired by now.
                 long endNanos = System.nanoTime() + SESSION_TTL.toNanos();
