@@ -202,9 +202,10 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private List<String> listGeneratorJvmOptions() {
+    private List<String> listGeneratorJvmOptions(LoadSettings settings) {
         List<String> options =
                 new ArrayList<>(stages ? StageAttribution.listGeneratorJvmOptions(logDirectory) : List.of());
+        options.addAll(settings.listLargeHeapOptions());
         if (noNativeClient) {
             options.addAll(List.of("-Dio.netty.transport.noNative=true", "-Dio.netty.handler.ssl.noOpenSsl=true"));
         }
@@ -242,8 +243,7 @@ public final class BenchCommand implements Callable<Integer> {
                 cluster == null ? "bench-" + Long.toString(new Random().nextLong(1L << 40), 36) + "-" : "bench-";
         LoadSettings settings = LoadSettings.create(
                         workload, cluster == null ? endpoints : cluster.getEndpoints(), seed)
-                .withTarget(system, prefix)
-                .withJvmOptions(listGeneratorJvmOptions());
+                .withTarget(system, prefix);
         if (!faultOptions.listFaults().isEmpty()) {
             settings = settings.withAttemptTimeout(driver.getAttemptTimeout(faultOptions.shortTimeouts));
         }
@@ -251,11 +251,11 @@ public final class BenchCommand implements Callable<Integer> {
             settings = settings.withCredentials(credentials);
         }
         if (cores.isPinned()) {
-            return cores.pinGenerators(settings);
+            settings = cores.pinGenerators(settings);
+        } else if (cluster == null && workload.serverCoreCount() > 0) {
+            settings = settings.withCores(List.of(), Runtime.getRuntime().availableProcessors() / 2);
         }
-        return cluster == null && workload.serverCoreCount() > 0
-                ? settings.withCores(List.of(), Runtime.getRuntime().availableProcessors() / 2)
-                : settings;
+        return settings.withJvmOptions(listGeneratorJvmOptions(settings));
     }
 
     private int runWorkload(Workload workload, Driver.@Nullable Cluster cluster, CoreAssignment cores)

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
 public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCores) {
     private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
 
+    /** A loop with separate clients is saturated at about twice this rate. */
+    private static final int OPS_PER_SECOND_PER_LOOP = 10_000;
+
     /** Gives the servers {@code serverCoreCount} cores, or half of {@code cores} if that would exceed two thirds. */
     public static CoreAssignment assignCores(List<Integer> cores, int nodeCount, int serverCoreCount) {
         int coresPerNode = (serverCoreCount <= cores.size() * 2 / 3 ? serverCoreCount : cores.size() / 2) / nodeCount;
@@ -51,8 +54,10 @@ public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> gene
         return !generatorCores.isEmpty();
     }
 
-    /** Pins the generators. A fifth of their cores is left to the kernel's network work and the collector. */
+    /** Pins the generators. If the rate allows it, a fifth of their cores is left to the kernel and the collector. */
     public LoadSettings pinGenerators(LoadSettings settings) {
-        return settings.withCores(generatorCores, generatorCores.size() * 4 / 5);
+        long neededLoopCount = Math.round(settings.workload().opsPerSecond() / OPS_PER_SECOND_PER_LOOP);
+        return settings.withCores(
+                generatorCores, Math.clamp(neededLoopCount, generatorCores.size() * 4 / 5, generatorCores.size()));
     }
 }

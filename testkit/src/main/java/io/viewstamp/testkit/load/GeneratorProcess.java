@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 /** One generator process of a {@link LoadRun}. A scenario may pause or kill it; its history stays valid. */
 public final class GeneratorProcess {
     private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(5);
-    private static final int YOUNG_MEGABYTES_PER_LOOP = 192;
-    private static final int INITIAL_OLD_MEGABYTES = 768;
+    static final int YOUNG_MEGABYTES_PER_LOOP = 192;
+    static final int INITIAL_OLD_MEGABYTES = 768;
 
     private final int index;
     private final Process process;

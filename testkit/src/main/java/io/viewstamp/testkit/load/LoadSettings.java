@@ -37,6 +37,8 @@ public record LoadSettings(
     /** Leaves a margin below a limit of 20,000 file descriptors per process. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 19_000;
 
+    private static final double YOUNG_MEGABYTES_PER_OP_PER_SECOND = 0.13;
+
     /** Chooses process and thread counts for generators that share all cores with a Viewstamp cluster. */
     public static LoadSettings create(Workload workload, List<String> endpoints, long seed) {
         int loopCount = Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), (int)
@@ -50,7 +52,9 @@ public record LoadSettings(
     public LoadSettings withCores(List<Integer> pinnedCores, int loopCount) {
         // A client whose primary is slow also connects to the other members.
         int connectionCount = workload.sessionCount() > 0
-                ? workload.sessionCount() * 7 / 2 + workload.workerCount()
+                ? Math.min(
+                        workload.sessionCount() * 7 / 2 + workload.workerCount(),
+                        workload.workerCount() * Math.max(workload.nodeCount(), endpoints.size()))
                 : workload.workerCount() * workload.nodeCount();
         connectionCount = workload.sharedClients() ? 0 : connectionCount / workload.partCount();
         // With two processes, a shard's candidates are not all in one.
@@ -62,6 +66,24 @@ public record LoadSettings(
             copy.loopsPerProcess = loops;
             copy.cores = pinnedCores;
         });
+    }
+
+    /**
+     * Returns JVM options with which a generator collects about every 20 s. A pause stops thousands of workers for
+     * 10 ms or more whatever the size of the young generation, so frequent ones would decide the p99.
+     */
+    public List<String> listLargeHeapOptions() {
+        // This JVM may use half of the machine's memory.
+        long maxMegabytes = (Runtime.getRuntime().maxMemory() >> 20) / 3;
+        double opsPerSecond = workload.opsPerSecond() / workload.partCount();
+        int youngMegabytes =
+                (int) Math.min((double) maxMegabytes, opsPerSecond * YOUNG_MEGABYTES_PER_OP_PER_SECOND) / processCount;
+        return youngMegabytes <= GeneratorProcess.YOUNG_MEGABYTES_PER_LOOP * loopsPerProcess
+                ? List.of()
+                : List.of(
+                        "-Xmn" + youngMegabytes + "m",
+                        "-Xms" + (youngMegabytes + GeneratorProcess.INITIAL_OLD_MEGABYTES) + "m",
+                        "-XX:+AlwaysPreTouch");
     }
 
     public LoadSettings withTarget(String targetSystem, String prefix) {
