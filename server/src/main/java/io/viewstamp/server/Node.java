@@ -30,6 +30,8 @@ public final class Node {
 
     /** Ends a hand-over that the control plane cannot finish. */
     private static final long MAX_HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Bounds how long a node acknowledges writes after its files were deleted or replaced. */
+    private static final long FILE_VERIFICATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final NodeIdentity identity;
     private final NodeOptions options;
@@ -213,6 +215,15 @@ public final class Node {
             durabilityTarget = created;
             created.start(opened, dataPlane -> new ClusterController(identity, dataPlane));
             instance.complete(created);
+            scheduleFileVerification(opened.storage());
+        }
+
+        private void scheduleFileVerification(Storage opened) {
+            controlLoop.schedule(
+                    FILE_VERIFICATION_INTERVAL_NANOS,
+                    () -> opened.verifyFiles(
+                            runtime.getBlockingExecutor(),
+                            () -> executeUnlessClosing(() -> scheduleFileVerification(opened))));
         }
 
         void close() {

@@ -32,6 +32,16 @@ final class FillableDirectory implements DataDirectory {
     }
 
     @Override
+    public FileStatus findStatus(String name) throws IOException {
+        return directory.findStatus(name);
+    }
+
+    @Override
+    public DataFile openForBlockReading(String name) throws IOException {
+        return directory.openForBlockReading(name);
+    }
+
+    @Override
     public DataFile openForReading(String name) throws IOException {
         return directory.openForReading(name);
     }

@@ -119,6 +119,17 @@ class NodeFailureTest {
     }
 
     @Test
+    void runningNodeWhoseDataDirectoryIsRenamedRecoversIntoANewOne() throws IOException {
+        writeKeys();
+        TestNode node = cluster.findPrimary();
+        Files.move(node.dataDirectory, directory.resolve("renamed"));
+        waitUntil("the node has reopened", () -> node.openCount.get() == 2);
+        requireInQuorum(node);
+        verifyKeys();
+        assertThat(node.dataDirectory.resolve("manifest")).exists();
+    }
+
+    @Test
     void gracefulStopHandsOverThePrimary() {
         cluster.put("key", "value");
         List<TestNode> backups = cluster.findBackups();

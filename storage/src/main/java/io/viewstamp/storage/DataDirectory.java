@@ -3,9 +3,21 @@ package io.viewstamp.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A flat directory. A creation, renaming or deletion is durable only after {@link #sync}. Thread-safe. */
 public interface DataDirectory {
+    /** The file that {@link #lock} holds open, if it uses one. */
+    String LOCK_FILE_NAME = "lock";
+
+    /**
+     * The attributes of a file.
+     *
+     * @param fileKey identifies the inode; null if the file system has no such key
+     * @param modificationStamp changes when the content does
+     */
+    record FileStatus(@Nullable Object fileKey, long sizeBytes, long modificationStamp) {}
+
     /**
      * Excludes other users of the directory until the result is closed or the process ends.
      *
@@ -16,8 +28,15 @@ public interface DataDirectory {
     /** Returns the names of the regular files, sorted. */
     List<String> listFiles() throws IOException;
 
+    /** Returns null if the file or the directory does not exist. */
+    @Nullable
+    FileStatus findStatus(String name) throws IOException;
+
     /** Opens an existing file for reading. */
     DataFile openForReading(String name) throws IOException;
+
+    /** Like {@link #openForReading}, for a few small reads, which may bypass the page cache. */
+    DataFile openForBlockReading(String name) throws IOException;
 
     /** Opens a file for writing; creates it if it is absent. */
     DataFile openForWriting(String name) throws IOException;

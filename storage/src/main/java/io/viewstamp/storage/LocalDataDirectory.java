@@ -7,16 +7,22 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +50,7 @@ public final class LocalDataDirectory implements DataDirectory {
             throw new StorageRefusedException(this + " is already open in this process");
         }
         try {
-            FileChannel channel = lockFile(path.resolve("lock"));
+            FileChannel channel = lockFile(path.resolve(LOCK_FILE_NAME));
             return () -> {
                 if (channel.isOpen()) {
                     channel.close();
@@ -90,6 +96,25 @@ public final class LocalDataDirectory implements DataDirectory {
     }
 
     @Override
+    public @Nullable FileStatus findStatus(String name) throws IOException {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(path.resolve(name), BasicFileAttributes.class);
+            return new FileStatus(
+                    attributes.fileKey(),
+                    attributes.size(),
+                    attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    /** Uses direct I/O where possible: a buffered read that races with a direct write can leave a stale page cached. */
+    @Override
+    public DataFile openForBlockReading(String name) throws IOException {
+        return openPreferringDirectIo(name, READ);
+    }
+
+    @Override
     public DataFile openForReading(String name) throws IOException {
         return new ChannelFile(name, FileChannel.open(path.resolve(name), READ), false);
     }
@@ -102,15 +127,20 @@ public final class LocalDataDirectory implements DataDirectory {
     /** Uses direct I/O where the file system allows it; blocks must then be multiples of 4 KiB. */
     @Override
     public DataFile openForBlockWriting(String name) throws IOException {
+        return openPreferringDirectIo(name, CREATE, WRITE);
+    }
+
+    private DataFile openPreferringDirectIo(String name, OpenOption... options) throws IOException {
         try {
             if (DIRECT_ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-                return new ChannelFile(
-                        name, FileChannel.open(path.resolve(name), CREATE, WRITE, getDirectOption()), true);
+                Set<OpenOption> directOptions = new HashSet<>(List.of(options));
+                directOptions.add(getDirectOption());
+                return new ChannelFile(name, FileChannel.open(path.resolve(name), directOptions), true);
             }
         } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
             LOG.debug("Direct I/O is unavailable in {}", this, e);
         }
-        return openForWriting(name);
+        return new ChannelFile(name, FileChannel.open(path.resolve(name), options), false);
     }
 
     /** The option is in the optional module jdk.unsupported. */
@@ -188,9 +218,25 @@ public final class LocalDataDirectory implements DataDirectory {
         public void read(long position, byte[] target, int offset, int length) throws IOException {
             ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
             while (buffer.hasRemaining()) {
-                if (channel.read(buffer, position + buffer.position() - offset) < 0) {
+                long readPosition = position + buffer.position() - offset;
+                if ((direct ? readBlock(buffer, readPosition) : channel.read(buffer, readPosition)) < 0) {
                     throw new EOFException(name + " ends before position=" + (position + length));
                 }
+            }
+        }
+
+        /** Reads from the aligned block that contains {@code position}. Returns the byte count, or -1 at the end. */
+        private int readBlock(ByteBuffer target, long position) throws IOException {
+            try (Arena arena = Arena.ofConfined()) {
+                ByteBuffer block = arena.allocate(DIRECT_ALIGNMENT_BYTES, DIRECT_ALIGNMENT_BYTES)
+                        .asByteBuffer();
+                int blockOffset = (int) (position % DIRECT_ALIGNMENT_BYTES);
+                int count = Math.min(channel.read(block, position - blockOffset) - blockOffset, target.remaining());
+                if (count <= 0) {
+                    return -1;
+                }
+                target.put(block.slice(blockOffset, count));
+                return count;
             }
         }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
  * are discarded.
  */
 public final class Storage implements Closeable {
+    private final MonitoredDirectory directory;
     private final Closeable directoryLock;
     private final TaskRunner tasks;
     private final WriteAheadLog log;
@@ -42,7 +43,13 @@ public final class Storage implements Closeable {
         void writeTo(OutputStream content) throws IOException;
     }
 
-    private Storage(Closeable directoryLock, TaskRunner tasks, WriteAheadLog log, CheckpointStore checkpoints) {
+    private Storage(
+            MonitoredDirectory directory,
+            Closeable directoryLock,
+            TaskRunner tasks,
+            WriteAheadLog log,
+            CheckpointStore checkpoints) {
+        this.directory = directory;
         this.directoryLock = directoryLock;
         this.tasks = tasks;
         this.log = log;
@@ -57,11 +64,17 @@ public final class Storage implements Closeable {
      */
     public static Opened open(StorageOptions options, StorageEnvironment environment, StorageListener listener)
             throws IOException {
-        Closeable directoryLock = environment.directory().lock();
+        MonitoredDirectory directory = new MonitoredDirectory(environment.directory());
+        Closeable directoryLock = directory.lock();
         try {
+            directory.trackLockFile();
             Recovery recovery = Recovery.recoverDirectory(options, environment);
+            for (CheckpointFile file : recovery.getCheckpoints().values()) {
+                directory.trackStoredFile(file.getName());
+            }
             TaskRunner tasks = new TaskRunner(environment, listener);
-            WriteAheadLog log = new WriteAheadLog(options, environment, listener, tasks, recovery.getNextRunNumber());
+            WriteAheadLog log = new WriteAheadLog(
+                    options, environment.withDirectory(directory), listener, tasks, recovery.getNextRunNumber());
             try {
                 log.startRun(recovery.createRecords());
                 recovery.deleteObsoleteFiles();
@@ -70,9 +83,8 @@ public final class Storage implements Closeable {
                 closeAfterFailure(log, e);
                 throw e;
             }
-            CheckpointStore checkpoints =
-                    new CheckpointStore(environment.directory(), tasks, recovery.getNextRunNumber());
-            Storage storage = new Storage(directoryLock, tasks, log, checkpoints);
+            CheckpointStore checkpoints = new CheckpointStore(directory, tasks, recovery.getNextRunNumber());
+            Storage storage = new Storage(directory, directoryLock, tasks, log, checkpoints);
             storage.storedCheckpoints.putAll(recovery.getCheckpoints());
             return new Opened(
                     storage, recovery.getGroups(), Collections.unmodifiableSortedMap(recovery.getNodeRecords()));
@@ -102,6 +114,17 @@ public final class Storage implements Closeable {
     /** Stores a small value, which the caller must not modify afterwards. Returns the write sequence. */
     public long putNodeRecord(String key, byte[] value) {
         return log.submit(new WalRecord.NodeRecord(key, value), null);
+    }
+
+    /**
+     * Fails the storage if another process has deleted, renamed, replaced, truncated or overwritten one of its files.
+     * Otherwise {@code onVerified} runs. Both happen on {@code executor}.
+     */
+    public void verifyFiles(Executor executor, Runnable onVerified) {
+        tasks.execute(executor, () -> {
+            directory.verifyFiles();
+            onVerified.run();
+        });
     }
 
     /** Returns the size of the writes that are not durable yet. The caller bounds it by admission control. */

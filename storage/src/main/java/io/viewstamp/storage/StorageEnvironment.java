@@ -18,4 +18,9 @@ public record StorageEnvironment(
         Executor walExecutor,
         Executor backgroundExecutor,
         LongSupplier nanoClock,
-        RandomGenerator random) {}
+        RandomGenerator random) {
+
+    StorageEnvironment withDirectory(DataDirectory replacement) {
+        return new StorageEnvironment(replacement, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random);
+    }
+}

@@ -76,7 +76,10 @@ final class TaskRunner {
             }
         } catch (IOException | RuntimeException e) {
             if (failed.compareAndSet(false, true)) {
-                deleteWatermark(e);
+                // The next start needs the watermark to recognize files that were replaced with old copies.
+                if (!(e instanceof FileChangedException)) {
+                    deleteWatermark(e);
+                }
                 listener.onFailure(e);
             }
         } finally {

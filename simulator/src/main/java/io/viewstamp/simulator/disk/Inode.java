@@ -11,6 +11,7 @@ final class Inode {
     private byte[] content = new byte[0];
     private int sizeBytes;
     private int durableSizeBytes;
+    private long modificationStamp;
 
     /** The indexes of the sectors that the next sync writes. */
     private final BitSet dirtySectors = new BitSet();
@@ -23,6 +24,15 @@ final class Inode {
 
     int getSizeBytes() {
         return sizeBytes;
+    }
+
+    long getModificationStamp() {
+        return modificationStamp;
+    }
+
+    /** Called for a process's writes only. Injected changes happen below the file system. */
+    void advanceModificationStamp() {
+        modificationStamp++;
     }
 
     void read(int position, byte[] target, int offset, int length) {

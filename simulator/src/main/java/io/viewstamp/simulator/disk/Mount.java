@@ -47,6 +47,17 @@ public final class Mount implements DataDirectory, WatermarkStore {
     }
 
     @Override
+    public @Nullable FileStatus findStatus(String name) {
+        Inode inode = getDisk().findFile(name);
+        return inode == null ? null : new FileStatus(inode, inode.getSizeBytes(), inode.getModificationStamp());
+    }
+
+    @Override
+    public DataFile openForBlockReading(String name) throws IOException {
+        return openForReading(name);
+    }
+
+    @Override
     public DataFile openForReading(String name) throws IOException {
         return new OpenFile(name, getDisk().getFile(name));
     }
@@ -142,6 +153,7 @@ public final class Mount implements DataDirectory, WatermarkStore {
                 throw new InjectedIoException("No space left on device");
             }
             inode.write((int) position, source, offset, length);
+            inode.advanceModificationStamp();
         }
 
         @Override

@@ -181,6 +181,11 @@ public final class SimulatedDisk {
         return full;
     }
 
+    @Nullable
+    Inode findFile(String name) {
+        return files.get(name);
+    }
+
     Inode getFile(String name) throws IOException {
         Inode inode = files.get(name);
         if (inode == null) {

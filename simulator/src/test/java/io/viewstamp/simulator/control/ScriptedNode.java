@@ -144,6 +144,10 @@ public final class ScriptedNode {
 
     /** Flips a bit at {@code offset} of the snapshot in each checkpoint file, and corrects the file's checksum. */
     public void flipSnapshotBit(int offset) {
+        if (isRunning()) {
+            // The first verification of a new file would attribute the other checksum to another process.
+            cluster.runForMillis(1_200);
+        }
         editCheckpoints(content -> {
             content[CHECKPOINT_HEADER_BYTES + offset] ^= 2;
             int checksumOffset = content.length - Integer.BYTES;
