@@ -14,6 +14,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchTest extends ScriptedTest {
     private final List<Long> revisions = new ArrayList<>();
@@ -61,6 +64,34 @@ class WatchTest extends ScriptedTest {
         stream.respond(createEvents(13, 13));
         resumed.respond(createEvents(14, 13, 14));
         assertThat(revisions).containsExactly(11L, 12L, 13L, 14L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void watchResumesAfterItsLastFragment(boolean acceptsFragments) {
+        List<Integer> eventCounts = new ArrayList<>();
+        CompletableFuture<Watch> opened = namespace
+                .getRaw()
+                .watch(
+                        WatchRequest.newBuilder()
+                                .setAcceptFragments(acceptsFragments)
+                                .build(),
+                        response -> eventCounts.add(response.getEventsCount()));
+        stream = a.take(WATCH);
+        stream.respond(createEvents(10));
+        Response.Builder fragment = createEvents(11, 11, 12, 12);
+        fragment.getWatchBuilder().setNextChangeIndex(7);
+        stream.respond(fragment);
+        a.silent = true;
+        cluster.route = ScriptedCluster.createRoute(1, 1);
+        loop.advanceMillis(3500);
+
+        Exchange resumed = takeWatch(b, 12);
+        assertThat(resumed.request().getWatch().getStartChangeIndex()).isEqualTo(7);
+        resumed.respond(createEvents(11));
+        resumed.respond(createEvents(13, 12, 13));
+        assertThat(opened).isCompleted();
+        assertThat(eventCounts).isEqualTo(acceptsFragments ? List.of(0, 3, 2) : List.of(0, 1, 4));
     }
 
     @Test

@@ -1,13 +1,22 @@
 package io.viewstamp.collections;
 
+import java.util.Arrays;
 import java.util.Objects;
 
-/** A ring buffer of longs with random access. An element keeps its index when earlier ones are removed. */
+/**
+ * A ring buffer of longs with random access. An element keeps its index when earlier ones are removed. The ring consists
+ * of pages, so that neither growing nor copying it copies the elements.
+ */
 public final class LongDeque {
-    private static final int MIN_CAPACITY = 16;
+    private static final int PAGE_SHIFT = 8;
+    private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
+    private static final int MIN_SLOT_COUNT = 2;
 
-    /** The length is a power of two, and an element's slot is its index modulo that length. */
-    private long[] slots = new long[MIN_CAPACITY];
+    /** The length is a power of two, and a page's slot is its number modulo that length. Null until first used. */
+    private long[][] pages = new long[MIN_SLOT_COUNT][];
+
+    /** By slot; false if the page is absent, or if a copy may read it. */
+    private boolean[] isWritable = new boolean[MIN_SLOT_COUNT];
 
     private long firstIndex;
     private long endIndex;
@@ -31,16 +40,21 @@ public final class LongDeque {
     }
 
     public long get(long index) {
-        return slots[getSlot(index)];
+        return pages[getSlot(index)][(int) index & (PAGE_LENGTH - 1)];
     }
 
     public void set(long index, long value) {
-        slots[getSlot(index)] = value;
+        int slot = getSlot(index);
+        if (!isWritable[slot]) {
+            pages[slot] = pages[slot] == null ? new long[PAGE_LENGTH] : pages[slot].clone();
+            isWritable[slot] = true;
+        }
+        pages[slot][(int) index & (PAGE_LENGTH - 1)] = value;
     }
 
     public void addLast(long value) {
-        if (getSize() == slots.length) {
-            resize(slots.length * 2);
+        if (countPages() > pages.length) {
+            resize(pages.length * 2);
         }
         set(endIndex++, value);
     }
@@ -54,28 +68,40 @@ public final class LongDeque {
     public void removeBefore(long index) {
         Objects.checkFromToIndex(0, index - firstIndex, getSize());
         firstIndex = index;
-        if (slots.length > MIN_CAPACITY && getSize() < slots.length / 32) {
-            resize(Math.max(MIN_CAPACITY, Integer.highestOneBit(getSize()) * 4));
+        if (countPages() < pages.length / 32) {
+            resize(Integer.highestOneBit(countPages()) * 4);
         }
     }
 
+    /** Returns a copy that another thread may read while this deque changes. */
     public LongDeque copy() {
         LongDeque copy = new LongDeque(firstIndex);
         copy.endIndex = endIndex;
-        copy.slots = slots.clone();
+        copy.pages = pages.clone();
+        copy.isWritable = new boolean[pages.length];
+        Arrays.fill(isWritable, false);
         return copy;
     }
 
     private int getSlot(long index) {
         Objects.checkIndex(index - firstIndex, endIndex - firstIndex);
-        return (int) index & (slots.length - 1);
+        return (int) (index >> PAGE_SHIFT) & (pages.length - 1);
     }
 
-    private void resize(int capacity) {
-        long[] resized = new long[capacity];
-        for (long index = firstIndex; index < endIndex; index++) {
-            resized[(int) index & (capacity - 1)] = get(index);
+    /** Includes the page of the next element to be added. */
+    private int countPages() {
+        return (int) ((endIndex >> PAGE_SHIFT) - (firstIndex >> PAGE_SHIFT)) + 1;
+    }
+
+    private void resize(int slotCount) {
+        long[][] resizedPages = new long[slotCount][];
+        boolean[] resizedWritable = new boolean[slotCount];
+        for (long page = firstIndex >> PAGE_SHIFT; page <= (endIndex - 1) >> PAGE_SHIFT; page++) {
+            int oldSlot = (int) page & (pages.length - 1);
+            resizedPages[(int) page & (slotCount - 1)] = pages[oldSlot];
+            resizedWritable[(int) page & (slotCount - 1)] = isWritable[oldSlot];
         }
-        slots = resized;
+        pages = resizedPages;
+        isWritable = resizedWritable;
     }
 }

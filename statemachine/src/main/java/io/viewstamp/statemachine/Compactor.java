@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.statemachine.format.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +32,9 @@ final class Compactor {
 
     private long nextSampleElapsedMillis;
     private long unsampledPeakKeyBytes;
-    private long sampledPeakKeyBytes;
     private long expiredRevision;
     private long submittedRevision;
+    private long advancedRevision;
 
     Compactor(KeyStore keys, HistoryPins pins, NamespaceOptions options, ServingClock clock, LogWriter log) {
         this.keys = keys;
@@ -52,7 +53,8 @@ final class Compactor {
         }
     }
 
-    void tick(HistoryLimits limits) {
+    /** @param mayAdvanceRevision the group's feature level has the entry {@code advance_revision} */
+    void tick(HistoryLimits limits, boolean mayAdvanceRevision) {
         unsampledPeakKeyBytes = Math.max(unsampledPeakKeyBytes, getKeyBytes());
         long elapsedMillis = clock.getElapsedMillis();
         boolean isSampleDue = elapsedMillis >= nextSampleElapsedMillis;
@@ -60,8 +62,7 @@ final class Compactor {
             addSample(elapsedMillis);
         }
         long maxRecentBytes = Math.min(options.maxHistoryBytes(), limits.recentBytes());
-        // Recently deleted keys have only moved into the history, so they need no more memory than before.
-        long deletedBytes = Math.max(sampledPeakKeyBytes, unsampledPeakKeyBytes) - getKeyBytes();
+        long deletedBytes = getDeletedBytes(RESUMPTION_SAMPLE_COUNT);
         long targetRevision = Math.max(expiredRevision, findCompactionTarget(maxRecentBytes + deletedBytes));
         if (isSampleDue && samples.size() > RESUMPTION_SAMPLE_COUNT) {
             long maxOldBytes = Math.min(maxRecentBytes, limits.oldBytes());
@@ -74,13 +75,41 @@ final class Compactor {
         if (targetRevision > compactRevision) {
             targetRevision = Math.min(targetRevision, findOldestNeededRevision(maxRecentBytes));
         }
-        boolean isPinned = pins.getOldestPinnedRevision() != HistoryPins.NO_REVISION;
-        targetRevision = Math.max(
-                targetRevision,
-                findCompactionTarget(Math.max(limits.pinnedBytes(), isPinned ? maxRecentBytes + deletedBytes : 0)));
+        if (keys.history.getBytesFrom(0) > limits.pinnedBytes()) {
+            boolean isPinned = pins.getOldestPinnedRevision() != HistoryPins.NO_REVISION;
+            long excessBytes = isPinned ? deletedBytes : getDeletedBytes(RECENT_SAMPLE_COUNT);
+            long maxBytes =
+                    Math.max(limits.pinnedBytes(), Math.min(limits.pinnedBytes(), maxRecentBytes) + excessBytes);
+            targetRevision = Math.max(targetRevision, findCompactionTarget(maxBytes));
+        }
+        if (targetRevision > keys.getRevision()) {
+            targetRevision = keys.getRevision();
+            if (mayAdvanceRevision) {
+                advancePastLargeRevision();
+            }
+        }
         if (targetRevision > compactRevision && log.submit(LogEntry.newBuilder().setCompactRevision(targetRevision))) {
             submittedRevision = targetRevision;
         }
+    }
+
+    /** The current revision cannot be compacted, so without this an idle namespace would never free a large deletion. */
+    private void advancePastLargeRevision() {
+        long revision = keys.getRevision();
+        if (revision > advancedRevision
+                && keys.history.getBytesFrom(keys.history.findRevision(revision)) > 2 * options.getMinHistoryBytes()
+                && log.submit(LogEntry.newBuilder().setAdvanceRevision(Empty.getDefaultInstance()))) {
+            advancedRevision = revision;
+        }
+    }
+
+    /** Returns by how much the keys have shrunk. Those bytes have only moved into the history, and take no new memory. */
+    private long getDeletedBytes(int sampleCount) {
+        long peakKeyBytes = unsampledPeakKeyBytes;
+        for (int index = Math.max(0, samples.size() - sampleCount); index < samples.size(); index++) {
+            peakKeyBytes = Math.max(peakKeyBytes, samples.get(index).peakKeyBytes());
+        }
+        return peakKeyBytes - getKeyBytes();
     }
 
     /** Returns the history that the deletion of all keys would add. */
@@ -95,10 +124,6 @@ final class Compactor {
             expiredRevision = samples.removeFirst().revision();
         }
         unsampledPeakKeyBytes = 0;
-        sampledPeakKeyBytes = 0;
-        for (Sample sample : samples.subList(Math.max(0, samples.size() - RESUMPTION_SAMPLE_COUNT), samples.size())) {
-            sampledPeakKeyBytes = Math.max(sampledPeakKeyBytes, sample.peakKeyBytes());
-        }
     }
 
     /**
@@ -121,7 +146,6 @@ final class Compactor {
             return 0;
         }
         // The margin keeps a busy namespace from logging a compaction on every tick.
-        long lastExcessRevision = keys.history.getRevision(keys.history.findSuffix(maxBytes - maxBytes / 8) - 1);
-        return Math.min(lastExcessRevision + 1, keys.getRevision());
+        return keys.history.getRevision(keys.history.findSuffix(maxBytes - maxBytes / 8) - 1) + 1;
     }
 }

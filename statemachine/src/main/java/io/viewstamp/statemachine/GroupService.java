@@ -20,8 +20,17 @@ public interface GroupService {
         };
     }
 
-    /** Executes a committed command. Op-numbers increase, with gaps for the replication protocol's own entries. */
+    /**
+     * Executes a committed command. Op-numbers increase, with gaps for the replication protocol's own entries. A long
+     * command, and those after it, continue in later iterations of the event loop; reads wait for them.
+     */
     void apply(long opNumber, byte[] command);
+
+    /** Runs {@code action} on the state after exactly the commands that {@link #apply} has received; usually at once. */
+    void runAfterApplied(Runnable action);
+
+    /** Replaces {@link #apply} while a state is being loaded. Must be repeated until it returns true. */
+    boolean applyStep(long opNumber, byte[] command);
 
     /** The replica is primary and has executed every entry of earlier views. */
     void startServing();
@@ -47,7 +56,7 @@ public interface GroupService {
     /** Runs timers; called about every 20 ms while serving. */
     void tick();
 
-    /** Captures the state after the last applied command, in time independent of the number of keys. */
+    /** Captures the state, in time independent of the number of keys. Call it through {@link #runAfterApplied}. */
     Snapshot takeSnapshot();
 
     /** Returns this replica's counters, which may lag. */

@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * its result is the current record, or what the key's next change replaced.
  */
 final class History {
-    static final int CHANGE_OVERHEAD_BYTES = 64;
-    private static final long RESULT_IS_TOMBSTONE = -1;
+    /** Three longs in rings that are partly empty, and the {@link HistoryIndex}. */
+    static final int CHANGE_OVERHEAD_BYTES = 40;
 
-    /** All lower values mean the same, and carry a hash of the key; see {@link #tagCurrentResult}. */
+    /** A deletion subtracts from this the number of deletions that directly precede it in its revision. */
+    private static final long RESULT_IS_TOMBSTONE = -(1L << 40);
+
+    /** The next 2^32 lower values mean the same, and carry a hash of the key; see {@link #tagCurrentResult}. */
     private static final long RESULT_IS_CURRENT = -2;
 
     /** One change of one key; valid until the next change. */
@@ -65,12 +68,21 @@ final class History {
                 sequence, Records.getKeyEnd(replacedRecords.getPrefix(sequence, Records.HEADER_BYTES)));
     }
 
+    /** Returns the state before a change; a tombstone if the key was absent. */
+    byte[] getReplacedRecord(int index) {
+        return replacedRecords.get(toSequence(index));
+    }
+
+    boolean isDeletion(int index) {
+        return successors.get(toSequence(index)) <= RESULT_IS_TOMBSTONE;
+    }
+
     Change getChange(int index) {
         long sequence = toSequence(index);
         byte[] replaced = replacedRecords.get(sequence);
         long successor = successors.get(sequence);
         byte[] result;
-        if (successor == RESULT_IS_TOMBSTONE) {
+        if (successor <= RESULT_IS_TOMBSTONE) {
             result = Records.encodeTombstone(replaced, revisions.get(sequence));
         } else if (successor <= RESULT_IS_CURRENT) {
             result = requireNonNull(tree.get(Records.copyKey(replaced)));
@@ -95,7 +107,8 @@ final class History {
         revisions.addLast(revision);
         replacedRecords.addLast(replaced);
         if (isDeletion) {
-            successors.addLast(RESULT_IS_TOMBSTONE);
+            long preceding = isFirstOfRevision ? RESULT_IS_CURRENT : successors.get(successors.getEndIndex() - 1);
+            successors.addLast(Math.min(RESULT_IS_TOMBSTONE, preceding - 1));
         } else {
             successors.addLast(isFirstOfRevision ? RESULT_IS_CURRENT : tagCurrentResult(replaced));
         }
@@ -125,19 +138,23 @@ final class History {
     private void replaceSuccessor(byte[] record, long oldSuccessor, long newSuccessor) {
         long revision = Records.getModRevision(record);
         long expected = oldSuccessor;
-        for (int index = findRevision(revision + 1) - 1; index >= 0 && getRevision(index) == revision; index--) {
+        int index = findRevision(revision + 1) - 1;
+        while (index >= 0 && getRevision(index) == revision) {
+            long successor = successors.get(toSequence(index));
+            if (successor <= RESULT_IS_TOMBSTONE) {
+                index -= (int) (RESULT_IS_TOMBSTONE - successor) + 1;
+                continue;
+            }
             // A compaction removes whole revisions, so the first change of a revision is the last candidate.
             boolean isLastCandidate = index == 0 || getRevision(index - 1) != revision;
             if (!isLastCandidate && expected == RESULT_IS_CURRENT) {
                 expected = tagCurrentResult(record);
             }
-            long successor = successors.get(toSequence(index));
-            if (isLastCandidate
-                    ? successor != RESULT_IS_TOMBSTONE
-                    : successor == expected && Records.compareKeys(getKeyRecord(index), record) == 0) {
+            if (isLastCandidate || (successor == expected && Records.compareKeys(getKeyRecord(index), record) == 0)) {
                 successors.set(toSequence(index), newSuccessor);
                 return;
             }
+            index--;
         }
     }
 
@@ -148,7 +165,11 @@ final class History {
         successors.removeBefore(sequence);
     }
 
-    private long toSequence(int index) {
+    int toIndex(long sequence) {
+        return (int) (sequence - revisions.getFirstIndex());
+    }
+
+    long toSequence(int index) {
         return revisions.getFirstIndex() + index;
     }
 
@@ -163,17 +184,18 @@ final class History {
         if (getRevision(estimate - 1) < revision && (estimate == count || getRevision(estimate) >= revision)) {
             return estimate;
         }
-        return findFirst(index -> getRevision(index) >= revision);
+        return findFirst(count, index -> getRevision(index) >= revision);
     }
 
     /** Returns the lowest index from which the changes take at most {@code maxBytes}. */
     int findSuffix(long maxBytes) {
-        return findFirst(index -> getBytesFrom(index) <= maxBytes);
+        return findFirst(getChangeCount(), index -> getBytesFrom(index) <= maxBytes);
     }
 
-    private int findFirst(IntPredicate monotonicCondition) {
+    /** Returns the lowest index below {@code count} for which the condition holds, or {@code count}. */
+    static int findFirst(int count, IntPredicate monotonicCondition) {
         int low = 0;
-        int high = getChangeCount();
+        int high = count;
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (monotonicCondition.test(middle)) {

@@ -59,12 +59,21 @@ public final class HistoryPins {
 
     /** Replaces what member {@code node} last reported as its {@link #getOldestPinnedRevision}. */
     public void setMemberPin(String node, long revision, long timeoutMillis) {
-        Pin replaced = pinsByOwner.remove(node);
+        setPin(node, revision, timeoutMillis);
+    }
+
+    /** Replaces the pin of {@code owner} without a delay; {@link #NO_REVISION} removes it. */
+    void setPin(Object owner, long revision) {
+        setPin(owner, revision, options.getPinTimeoutMillis());
+    }
+
+    private void setPin(Object owner, long revision, long timeoutMillis) {
+        Pin replaced = pinsByOwner.remove(owner);
         if (replaced != null) {
             pinsByRevision.remove(replaced);
         }
         if (revision != NO_REVISION) {
-            addPin(node, revision, timeoutMillis);
+            addPin(owner, revision, timeoutMillis);
         }
     }
 

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -20,16 +19,21 @@ import org.jspecify.annotations.Nullable;
 final class KeyStore {
     final KeyTree tree = new KeyTree();
     final History history = new History(tree);
+    final HistoryIndex historyIndex = new HistoryIndex(history);
+
+    /** Never frozen. */
+    final KeyReader liveReader = new KeyReader(this);
 
     /** The ephemeral keys by session id; derived from the records. */
     private final Long2ObjectOpenHashMap<TreeSet<ByteString>> sessionKeys = new Long2ObjectOpenHashMap<>();
 
-    /** Of the last range that was read at a past revision, for its next page. A compaction past it frees it. */
-    private @Nullable UndoIndex lastUndoIndex;
-
     private long revision;
     private long compactRevision;
     private long storedBytes;
+
+    /** The stored bytes before the first pending change. */
+    private long committedStoredBytes;
+
     private int pendingChangeCount;
     private int openSnapshotCount;
 
@@ -56,12 +60,21 @@ final class KeyStore {
         return pendingChangeCount == 0 ? revision : revision + 1;
     }
 
+    /** Returns the number of changes in the history that precede the pending ones. */
+    int getCommittedChangeCount() {
+        return history.getChangeCount() - pendingChangeCount;
+    }
+
     long getCompactRevision() {
         return compactRevision;
     }
 
     long getStoredBytes() {
         return storedBytes;
+    }
+
+    long getCommittedStoredBytes() {
+        return pendingChangeCount == 0 ? storedBytes : committedStoredBytes;
     }
 
     void setRevisions(long revision, long compactRevision) {
@@ -87,8 +100,7 @@ final class KeyStore {
 
     /** Stores a new version of {@code key}, and may overwrite its current record, {@code previous}. */
     void put(byte[] key, byte @Nullable [] previous, ByteString value, long sessionId) {
-        history.append(revision + 1, previous == null ? Records.encodeAbsent(key) : previous, false);
-        pendingChangeCount++;
+        addPendingChange(previous == null ? Records.encodeAbsent(key) : previous, false);
         if (previous != null
                 && Records.canOverwrite(previous, value, sessionId)
                 && (openSnapshotCount == 0 || Records.getModRevision(previous) > snapshotRevision)) {
@@ -103,15 +115,25 @@ final class KeyStore {
 
     /** Deletes the key of a current record. */
     void delete(byte[] record) {
+        addPendingChange(record, true);
         removeRecord(record);
-        history.append(revision + 1, record, true);
+    }
+
+    private void addPendingChange(byte[] replaced, boolean isDeletion) {
+        committedStoredBytes = getCommittedStoredBytes();
+        history.append(revision + 1, replaced, isDeletion);
         pendingChangeCount++;
     }
 
-    void deleteSessionKeys(long sessionId) {
-        for (ByteString key : new ArrayList<>(getSessionKeys(sessionId))) {
-            delete(requireNonNull(tree.get(key.toByteArray())));
+    /** Returns false if keys remain because {@code budget} is exhausted. */
+    boolean deleteSessionKeys(long sessionId, WorkBudget budget) {
+        Collection<ByteString> keys = getSessionKeys(sessionId);
+        while (!keys.isEmpty() && !budget.isExhausted()) {
+            byte[] record = requireNonNull(tree.get(keys.iterator().next().toByteArray()));
+            budget.chargeRecord(record.length);
+            delete(record);
         }
+        return keys.isEmpty();
     }
 
     private void removeRecord(byte[] record) {
@@ -152,15 +174,18 @@ final class KeyStore {
         return changeCount;
     }
 
-    void rollBack() {
-        for (; pendingChangeCount > 0; pendingChangeCount--) {
+    /** Returns false if pending changes remain because {@code budget} is exhausted. */
+    boolean rollBack(WorkBudget budget) {
+        for (; pendingChangeCount > 0 && !budget.isExhausted(); pendingChangeCount--) {
             History.Change change = history.removeLast();
             if (change.previous == null) {
                 removeRecord(change.record);
             } else {
                 load(change.previous);
+                budget.chargeRecord(change.previous.length);
             }
         }
+        return pendingChangeCount == 0;
     }
 
     /** Discards the history before {@code targetRevision}, which stays readable and watchable. */
@@ -171,17 +196,19 @@ final class KeyStore {
         }
         compactRevision = targetRevision;
         history.removeBefore(targetRevision);
-        if (lastUndoIndex != null && lastUndoIndex.revision < targetRevision) {
-            lastUndoIndex = null;
-        }
+        historyIndex.removeCompactedBlocks();
     }
 
-    private void checkReadable(long targetRevision) {
+    static void checkNotFuture(long targetRevision, long revision) {
         if (targetRevision > revision) {
             throw new RequestException(
                     FailureCode.FUTURE_REVISION,
                     "revision=" + targetRevision + " exceeds the current revision " + revision);
         }
+    }
+
+    void checkReadable(long targetRevision) {
+        checkNotFuture(targetRevision, revision);
         if (targetRevision < compactRevision) {
             throw newCompactedException(targetRevision);
         }
@@ -193,27 +220,5 @@ final class KeyStore {
                 .setMessage("revision=" + targetRevision + " is compacted; compact_revision=" + compactRevision)
                 .setCompactRevision(compactRevision)
                 .build());
-    }
-
-    /** Returns the keys of {@code range} at {@code targetRevision}; with 0, including the pending changes. */
-    RangeView getView(KeyRange range, long targetRevision) {
-        if (targetRevision == 0) {
-            return RangeView.ofCurrentRecords(tree, range);
-        }
-        checkReadable(targetRevision);
-        byte[] current = range.isSingleKey ? tree.get(range.start) : null;
-        if (current != null && Records.getModRevision(current) <= targetRevision) {
-            return RangeView.ofCurrentRecords(tree, range);
-        }
-        // A pending change may be rolled back.
-        boolean isCommitted = pendingChangeCount == 0;
-        UndoIndex index = isCommitted && lastUndoIndex != null && lastUndoIndex.canAnswer(targetRevision, range)
-                ? lastUndoIndex
-                : new UndoIndex(targetRevision, range);
-        if (isCommitted && !range.isSingleKey) {
-            lastUndoIndex = index;
-        }
-        index.addChanges(history);
-        return index.getView(tree, range);
     }
 }

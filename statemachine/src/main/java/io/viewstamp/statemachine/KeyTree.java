@@ -377,31 +377,78 @@ final class KeyTree {
 
     /** Visits records in key order until {@code visitor} returns false, in which case the result is false. */
     boolean scan(KeyRange range, boolean descending, Predicate<byte[]> visitor) {
-        if (range.isSingleKey) {
-            byte[] record = get(range.start);
-            return record == null || visitor.test(record);
-        }
-        return scan(root, range.start, range.end, descending, visitor);
-    }
-
-    private static boolean scan(
-            Node node, byte @Nullable [] start, byte @Nullable [] end, boolean descending, Predicate<byte[]> visitor) {
-        int first = start == null ? 0 : node.findIndex(start);
-        int last = end == null ? node.size - 1 : node.findIndex(end) - (node.isLeaf() ? 1 : 0);
-        for (int step = 0; step <= last - first; step++) {
-            int index = descending ? last - step : first + step;
-            boolean proceed = node.isLeaf()
-                    ? visitor.test(node.records[index])
-                    : scan(
-                            node.children[index],
-                            index == first ? start : null,
-                            index == last ? end : null,
-                            descending,
-                            visitor);
-            if (!proceed) {
+        Cursor cursor = openCursor(range, descending);
+        for (byte[] record = cursor.pollRecord(); record != null; record = cursor.pollRecord()) {
+            if (!visitor.test(record)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** The cursor is valid until the next change, unless a snapshot is taken before that. */
+    Cursor openCursor(KeyRange range, boolean descending) {
+        return range.isSingleKey
+                ? new SingleKeyCursor(get(range.start))
+                : new NodeCursor(root, range.start, range.end, descending);
+    }
+
+    interface Cursor {
+        /** Returns the next record, or null at the end. */
+        byte @Nullable [] pollRecord();
+    }
+
+    private static final class SingleKeyCursor implements Cursor {
+        private byte @Nullable [] nextRecord;
+
+        SingleKeyCursor(byte @Nullable [] record) {
+            nextRecord = record;
+        }
+
+        @Override
+        public byte @Nullable [] pollRecord() {
+            byte[] record = nextRecord;
+            nextRecord = null;
+            return record;
+        }
+    }
+
+    private static final class NodeCursor implements Cursor {
+        private final Node node;
+        private final byte @Nullable [] start;
+        private final byte @Nullable [] end;
+        private final boolean descending;
+        private final int firstIndex;
+        private final int lastIndex;
+        private int visitedCount;
+        private @Nullable NodeCursor child;
+
+        NodeCursor(Node node, byte @Nullable [] start, byte @Nullable [] end, boolean descending) {
+            this.node = node;
+            this.start = start;
+            this.end = end;
+            this.descending = descending;
+            this.firstIndex = start == null ? 0 : node.findIndex(start);
+            this.lastIndex = end == null ? node.size - 1 : node.findIndex(end) - (node.isLeaf() ? 1 : 0);
+        }
+
+        @Override
+        public byte @Nullable [] pollRecord() {
+            byte[] record = child == null ? null : child.pollRecord();
+            for (; record == null && visitedCount <= lastIndex - firstIndex; visitedCount++) {
+                int index = descending ? lastIndex - visitedCount : firstIndex + visitedCount;
+                if (node.isLeaf()) {
+                    record = node.records[index];
+                } else {
+                    child = new NodeCursor(
+                            node.children[index],
+                            index == firstIndex ? start : null,
+                            index == lastIndex ? end : null,
+                            descending);
+                    record = child.pollRecord();
+                }
+            }
+            return record;
+        }
     }
 }

@@ -55,14 +55,18 @@ final class LogWriter {
         return true;
     }
 
-    /** Removes the oldest submission, which must be the one at {@code opNumber}. */
-    Submission takeSubmission(long opNumber) {
-        Submission submission = submissions.poll();
+    /** Returns the oldest submission, which must be the one at {@code opNumber}. */
+    Submission getSubmission(long opNumber) {
+        Submission submission = submissions.peek();
         if (submission == null || submission.opNumber() != opNumber) {
             throw new IllegalStateException("the serving primary applies opNumber=" + opNumber
                     + ", but its oldest submission is " + (submission == null ? "absent" : submission.opNumber()));
         }
         return submission;
+    }
+
+    void removeOldestSubmission() {
+        submissions.remove();
     }
 
     Collection<Submission> getSubmissions() {

@@ -1,13 +1,12 @@
 package io.viewstamp.statemachine;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.format.LogEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -20,6 +19,11 @@ public final class NamespaceService implements GroupService {
     private final NamespaceOptions options;
     private final NamespaceState state;
     private final HistoryPins pins;
+    private final ApplyQueue applyQueue;
+    private @Nullable LogEntry suspendedEntry;
+    private int servingStopCount;
+
+    /** Null while not serving, and until the entries of earlier views are applied. */
     private @Nullable Primary primary;
 
     /** Null until the first read. */
@@ -30,6 +34,7 @@ public final class NamespaceService implements GroupService {
         this.options = options;
         this.state = state;
         this.pins = new HistoryPins(context, options);
+        this.applyQueue = new ApplyQueue(context);
     }
 
     /** Returns an empty namespace, which serves clients after an {@code activate} command. */
@@ -57,19 +62,37 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public void apply(long opNumber, byte[] command) {
+        if (!applyQueue.isEmpty() || !applyStep(opNumber, command)) {
+            applyQueue.addEntry(() -> applyStep(opNumber, command), command.length);
+        }
+    }
+
+    @Override
+    public void runAfterApplied(Runnable action) {
+        applyQueue.runAfterEntries(action);
+    }
+
+    @Override
+    public boolean applyStep(long opNumber, byte[] command) {
+        if (reads != null) {
+            reads.beforeApplyStep();
+        }
         if (primary == null) {
-            state.apply(opNumber, LogWriter.decode(opNumber, command));
+            LogEntry entry = suspendedEntry == null ? LogWriter.decode(opNumber, command) : suspendedEntry;
+            state.apply(opNumber, entry, options.createWorkBudget());
+            suspendedEntry = state.isSuspended() ? entry : null;
         } else {
             primary.apply(opNumber);
         }
         if (reads != null) {
-            reads.onApplied();
+            reads.afterApplyStep();
         }
         pins.removePinsBefore(state.keys.getCompactRevision());
         state.shardSets.timers.setDeadlines(context);
         if (state.effects.addedHold != null) {
             state.effects.addedHold.pollTimer(context.getNanoTime());
         }
+        return !state.isSuspended();
     }
 
     @Override
@@ -77,11 +100,24 @@ public final class NamespaceService implements GroupService {
         if (primary != null) {
             throw new IllegalStateException("startServing was called while serving");
         }
-        primary = new Primary(context, options, state, pins);
+        int stopCount = servingStopCount;
+        runAfterApplied(() -> {
+            if (stopCount == servingStopCount) {
+                primary = new Primary(context, options, state, pins, applyQueue);
+            }
+        });
+    }
+
+    private Primary getPrimary() {
+        if (primary == null) {
+            throw RequestException.newOverloaded("the primary is changing");
+        }
+        return primary;
     }
 
     @Override
     public void stopServing() {
+        servingStopCount++;
         Primary stopped = primary;
         primary = null;
         if (stopped != null) {
@@ -111,11 +147,17 @@ public final class NamespaceService implements GroupService {
     public void handle(Request request, Caller caller) {
         try {
             RequestValidator.validate(request, caller);
-            if (GroupService.needsPrimary(request)) {
-                requireNonNull(primary, "handle was called while not serving").handle(request, caller);
+            if (GroupService.needsPrimary(request) && !request.hasGetSession()) {
+                getPrimary().handle(request, caller);
             } else {
                 if (reads == null) {
-                    reads = new Reads(context, state, pins);
+                    reads = new Reads(
+                            context,
+                            options,
+                            state,
+                            pins,
+                            applyQueue,
+                            session -> getPrimary().getRemainingMillis(session));
                 }
                 reads.handle(request, caller);
             }
@@ -150,6 +192,9 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public Snapshot takeSnapshot() {
+        if (state.isSuspended()) {
+            throw new IllegalStateException("takeSnapshot was called between the steps of an entry");
+        }
         return new NamespaceSnapshot(state);
     }
 

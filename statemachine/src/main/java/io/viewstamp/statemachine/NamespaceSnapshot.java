@@ -5,14 +5,15 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import io.viewstamp.collections.LongDeque;
+import io.viewstamp.collections.PackedDeque;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,10 +68,9 @@ final class NamespaceSnapshot implements Snapshot {
         encoder.writeMessageNoTag(completeHeader.build());
         encoder.writeInt64NoTag(revision);
         encoder.writeInt64NoTag(compactRevision);
-        List<byte[]> records = new ArrayList<>(tree.getRecordCount());
-        tree.scan(KeyRange.ALL, false, records::add);
-        encoder.writeInt32NoTag(records.size());
-        for (byte[] record : records) {
+        encoder.writeInt32NoTag(tree.getRecordCount());
+        KeyTree.Cursor records = tree.openCursor(KeyRange.ALL, false);
+        for (byte[] record = records.pollRecord(); record != null; record = records.pollRecord()) {
             encoder.writeByteArrayNoTag(record);
         }
         LongDeque revisions = history.revisions();
@@ -143,10 +143,13 @@ final class NamespaceSnapshot implements Snapshot {
         return records;
     }
 
+    /** Reverses the changes in a packed stack, whose chunks pass to the history one by one. */
     private static void readHistory(CodedInputStream decoder, KeyStore keys) throws IOException {
-        // By key, the state before the oldest change read so far.
-        Map<ByteString, byte[]> replacedRecords = new HashMap<>();
-        ArrayDeque<byte[]> resultsAndReplaced = new ArrayDeque<>();
+        // By key, the revision of a put that is still to be read, and whose result a later change has replaced.
+        Map<ByteString, Long> expectedPuts = new HashMap<>();
+        LongDeque revisions = new LongDeque(0);
+        PackedDeque replacedRecords = new PackedDeque(0);
+        BitSet deletions = new BitSet();
         long laterRevision = keys.getRevision();
         for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
             long revision = decoder.readInt64();
@@ -155,24 +158,26 @@ final class NamespaceSnapshot implements Snapshot {
             }
             laterRevision = revision;
             byte[] replaced = readRecord(decoder);
-            byte[] result = replacedRecords.put(Records.getKey(replaced), replaced);
-            if (result == null) {
-                result = keys.tree.get(Records.copyKey(replaced));
+            byte[] key = Records.copyKey(replaced);
+            Long resultRevision = expectedPuts.remove(Records.getKey(replaced));
+            byte[] current = resultRevision == null ? keys.tree.get(key) : null;
+            if (current != null && Records.getCreateRevision(current) <= revision) {
+                resultRevision = Records.getModRevision(current);
             }
-            if (result == null || Records.isTombstone(result)) {
-                result = Records.encodeTombstone(replaced, revision);
+            if (resultRevision != null && resultRevision != revision) {
+                throw new IOException(
+                        "the change at revision=" + revision + " resulted in mod_revision=" + resultRevision);
             }
-            if (Records.getModRevision(result) != revision) {
-                throw new IOException("the change at revision=" + revision + " resulted in mod_revision="
-                        + Records.getModRevision(result));
+            if (!Records.isTombstone(replaced) && Records.getModRevision(replaced) >= keys.getCompactRevision()) {
+                expectedPuts.put(ByteString.copyFrom(key), Records.getModRevision(replaced));
             }
-            resultsAndReplaced.push(replaced);
-            resultsAndReplaced.push(result);
+            deletions.set(revisions.getSize(), resultRevision == null);
+            revisions.addLast(revision);
+            replacedRecords.addLast(replaced);
         }
-        while (!resultsAndReplaced.isEmpty()) {
-            byte[] result = resultsAndReplaced.pop();
-            byte[] replaced = resultsAndReplaced.pop();
-            keys.history.append(Records.getModRevision(result), replaced, Records.isTombstone(result));
+        for (int index = revisions.getSize() - 1; index >= 0; index--) {
+            keys.history.append(revisions.get(index), replacedRecords.get(index), deletions.get(index));
+            replacedRecords.removeLast();
         }
     }
 

@@ -15,14 +15,16 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
-import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.format.Settings;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a namespace: a function of the log alone, with no access to a clock. */
 final class NamespaceState {
@@ -36,6 +38,19 @@ final class NamespaceState {
     Settings settings = Settings.getDefaultInstance();
     long quotaBytes;
     int featureLevel = FeatureLevel.INITIAL;
+
+    // Of an entry that needs more than one step.
+    private boolean isSuspended;
+    private @Nullable ResumableTask<?> suspendedTask;
+    private @Nullable Response rollbackResponse;
+
+    /** Of the step in progress. */
+    private WorkBudget budget = new WorkBudget(0);
+
+    /** Returns true between the steps of an entry. Until its last step, only sessions and committed history may be read. */
+    boolean isSuspended() {
+        return isSuspended;
+    }
 
     /** Below a level, its fields must be ignored: a primary of an earlier release logs fields that it does not know. */
     boolean hasFeatureLevel(int level) {
@@ -85,8 +100,14 @@ final class NamespaceState {
                 .build();
     }
 
-    /** Executes an entry, fills {@link #effects}, and returns the response to a write, without its id. */
-    Response apply(long opNumber, LogEntry entry) {
+    /**
+     * Executes an entry, fills {@link #effects}, and returns the response to a write, without its id. If the state
+     * {@link #isSuspended} afterwards, the response is void and the call must be repeated. Each repetition starts from
+     * the top, so all that a command does before {@link #advanceTask} must be idempotent.
+     */
+    Response apply(long opNumber, LogEntry entry, WorkBudget stepBudget) {
+        budget = stepBudget;
+        isSuspended = false;
         effects.clear();
         if (entry.hasWrite()) {
             try {
@@ -100,7 +121,9 @@ final class NamespaceState {
             commitRevision();
         } else if (isActive()) {
             applyInternalEntry(opNumber, entry);
-            commitRevision();
+            if (!isSuspended) {
+                commitRevision();
+            }
         }
         return Response.getDefaultInstance();
     }
@@ -118,8 +141,11 @@ final class NamespaceState {
 
     private void applyInternalEntry(long opNumber, LogEntry entry) {
         switch (entry.getBodyCase()) {
-            case EXPIRE_SESSIONS -> forEachSession(entry.getExpireSessions(), session -> endSession(session, true));
-            case RENEW_SESSIONS -> forEachSession(entry.getRenewSessions(), sessions::clearIdle);
+            case EXPIRE_SESSIONS ->
+                deleteSessionKeys(
+                        () -> findSessions(entry.getExpireSessions()),
+                        expired -> expired.forEach(session -> endSession(session, true)));
+            case RENEW_SESSIONS -> findSessions(entry.getRenewSessions()).forEach(sessions::clearIdle);
             case MARK_SESSIONS_IDLE -> sessions.markAllIdle();
             case SERVING_CLOCK_MILLIS -> sessions.servingClockMillis = entry.getServingClockMillis();
             case END_HOLD_ID -> {
@@ -128,6 +154,7 @@ final class NamespaceState {
                 }
             }
             case ELAPSED_TIMERS -> entry.getElapsedTimers().getIdsList().forEach(shardSets.timers::fire);
+            case ADVANCE_REVISION -> keys.commit(true);
             case COMPACT_REVISION -> {
                 if (entry.getCompactRevision() > keys.getCompactRevision()) {
                     keys.compact(entry.getCompactRevision());
@@ -138,13 +165,12 @@ final class NamespaceState {
         }
     }
 
-    private void forEachSession(SessionList references, Consumer<Session> action) {
-        for (SessionRef reference : references.getSessionsList()) {
-            Session session = sessions.findSession(reference);
-            if (session != null) {
-                action.accept(session);
-            }
-        }
+    private List<Session> findSessions(SessionList references) {
+        return references.getSessionsList().stream()
+                .map(sessions::findSession)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     private Response applyWrite(long opNumber, LogEntry entry) {
@@ -160,7 +186,9 @@ final class NamespaceState {
         Response result = clients.findResult(write);
         if (result == null) {
             result = executeAtomically(opNumber, entry);
-            clients.addResult(write.getClientId(), result, settings);
+            if (!isSuspended) {
+                clients.addResult(write.getClientId(), result, settings);
+            }
         }
         return result;
     }
@@ -168,21 +196,25 @@ final class NamespaceState {
     /** Only key changes are rolled back: every other command checks its preconditions before its first change. */
     private Response executeAtomically(long opNumber, LogEntry entry) {
         Command command = entry.getWrite().getCommand();
-        long initialBytes = keys.getStoredBytes();
+        if (rollbackResponse != null) {
+            return rollBack(rollbackResponse);
+        }
         CommandResult.Builder result = CommandResult.newBuilder();
         try {
             if (command.hasFence()) {
                 elections.checkFence(command.getFence());
             }
             executeCommand(opNumber, entry, result);
-            if (isActive() && keys.getStoredBytes() > Math.max(quotaBytes, initialBytes)) {
+            if (isSuspended) {
+                return Response.getDefaultInstance();
+            }
+            if (isActive() && keys.getStoredBytes() > Math.max(quotaBytes, keys.getCommittedStoredBytes())) {
                 throw new RequestException(
                         FailureCode.QUOTA_EXCEEDED,
                         "stored_bytes=" + keys.getStoredBytes() + " would exceed quota_bytes=" + quotaBytes);
             }
         } catch (RequestException exception) {
-            keys.rollBack();
-            return toResponse(exception);
+            return rollBack(toResponse(exception));
         }
         commitRevision();
         if (command.hasCampaign()) {
@@ -193,12 +225,34 @@ final class NamespaceState {
                 .build();
     }
 
+    private Response rollBack(Response failure) {
+        suspendedTask = null;
+        isSuspended = !keys.rollBack(budget);
+        rollbackResponse = isSuspended ? failure : null;
+        return failure;
+    }
+
+    /** Starts or continues the task of the current entry, and passes on its result once it has one. */
+    @SuppressWarnings("unchecked") // Every step of an entry passes the same factory.
+    private <T> void advanceTask(Supplier<ResumableTask<T>> taskFactory, Consumer<T> resultConsumer) {
+        ResumableTask<T> task = suspendedTask == null ? taskFactory.get() : (ResumableTask<T>) suspendedTask;
+        T result = task.advance(budget);
+        isSuspended = result == null;
+        suspendedTask = isSuspended ? task : null;
+        if (result != null) {
+            resultConsumer.accept(result);
+        }
+    }
+
     private void executeCommand(long opNumber, LogEntry entry, CommandResult.Builder result) {
         Command command = entry.getWrite().getCommand();
         switch (command.getBodyCase()) {
-            case PUT -> result.setPut(new Transaction(this).put(command.getPut()));
-            case DELETE_RANGE -> result.setDeleteRange(new Transaction(this).deleteRange(command.getDeleteRange()));
-            case TXN -> result.setTxn(new Transaction(this).execute(command.getTxn()));
+            case PUT -> result.setPut(Transaction.putKey(this, command.getPut(), new ResponseLimit(settings), budget));
+            case DELETE_RANGE ->
+                advanceTask(
+                        () -> new RangeDeletion(keys, command.getDeleteRange(), new ResponseLimit(settings)),
+                        result::setDeleteRange);
+            case TXN -> advanceTask(() -> new Transaction(this, keys.liveReader, command.getTxn()), result::setTxn);
             case COMPACT -> keys.compact(command.getCompact().getRevision());
             case REGISTER_CLIENT -> {
                 clients.register(opNumber, settings);
@@ -214,8 +268,12 @@ final class NamespaceState {
                 effects.openedSession = session;
                 result.setSession(describeSession(session, session.ttlMillis));
             }
-            case CLOSE_SESSION -> endSession(sessions.getSession(command.getCloseSession()), false);
-            case REVOKE_SESSION -> revokeSessions(List.of(sessions.getSession(command.getRevokeSession())), opNumber);
+            case CLOSE_SESSION ->
+                deleteSessionKeys(
+                        () -> List.of(sessions.getSession(command.getCloseSession())),
+                        closed -> endSession(closed.getFirst(), false));
+            case REVOKE_SESSION ->
+                revokeSessions(() -> List.of(sessions.getSession(command.getRevokeSession())), opNumber);
             case CAMPAIGN -> {
                 CampaignRequest request = command.getCampaign();
                 elections.campaign(
@@ -248,7 +306,7 @@ final class NamespaceState {
                 ClearStuckMemberRequest request = command.getClearStuckMember();
                 shardSets.clearStuckMember(request.getShardSet(), sessions.getSession(request.getSession()));
             }
-            case MANAGE_SHARD_SET -> revokeSessions(shardSets.manage(command.getManageShardSet()), opNumber);
+            case MANAGE_SHARD_SET -> revokeSessions(() -> shardSets.manage(command.getManageShardSet()), opNumber);
             case IMPORT_KEYS -> importKeys(command.getImportKeys());
             case ACTIVATE -> activate(opNumber, command.getActivate(), entry.getSettings());
             case SEAL -> {
@@ -275,13 +333,28 @@ final class NamespaceState {
                 .setRevision(keys.getRevision());
     }
 
-    private void revokeSessions(List<Session> revokedSessions, long opNumber) {
-        elections.holdGrants(revokedSessions, opNumber);
-        revokedSessions.forEach(session -> endSession(session, false));
+    private void revokeSessions(Supplier<List<Session>> selector, long opNumber) {
+        deleteSessionKeys(selector, revokedSessions -> {
+            elections.holdGrants(revokedSessions, opNumber);
+            revokedSessions.forEach(session -> endSession(session, false));
+        });
     }
 
+    /** Calls {@code selector} in the first step of the entry, and {@code onDeleted} in the last. */
+    private void deleteSessionKeys(Supplier<List<Session>> selector, Consumer<List<Session>> onDeleted) {
+        advanceTask(
+                () -> {
+                    List<Session> selected = selector.get();
+                    return stepBudget ->
+                            selected.stream().allMatch(session -> keys.deleteSessionKeys(session.id, stepBudget))
+                                    ? selected
+                                    : null;
+                },
+                onDeleted);
+    }
+
+    /** Ends a session whose keys are deleted. */
     private void endSession(Session session, boolean isExpired) {
-        keys.deleteSessionKeys(session.id);
         shardSets.removeSession(session, isExpired);
         elections.removeSession(session);
         sessions.removeSession(session);

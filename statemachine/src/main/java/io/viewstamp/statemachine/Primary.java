@@ -7,11 +7,11 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RenewSessionsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.format.Settings;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -28,6 +28,7 @@ final class Primary {
     private final ServiceContext context;
     private final NamespaceOptions options;
     private final NamespaceState state;
+    private final ApplyQueue applyQueue;
     private final LogWriter log;
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
@@ -38,15 +39,22 @@ final class Primary {
     private final Runnable confirmationAction = this::answerOldestRequest;
     private final LongOpenHashSet endingHoldIds = new LongOpenHashSet();
 
-    /** Revocations and seals in the log that are not applied yet. */
-    private int pendingRevocationCount;
+    // In the log, and not applied yet.
+    private final Long2IntOpenHashMap revocationCountsBySessionId = new Long2IntOpenHashMap();
+    private int sealAndEvictionCount;
 
     private long lastProbeMillis;
 
-    Primary(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
+    Primary(
+            ServiceContext context,
+            NamespaceOptions options,
+            NamespaceState state,
+            HistoryPins pins,
+            ApplyQueue applyQueue) {
         this.context = context;
         this.options = options;
         this.state = state;
+        this.applyQueue = applyQueue;
         this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state.sessions, clock, log);
@@ -60,7 +68,7 @@ final class Primary {
         return upgrade.getLoggedLevel();
     }
 
-    /** Handles a valid request for which {@link GroupService#needsPrimary} holds. */
+    /** Handles a valid write or renewal. */
     void handle(Request request, Caller caller) {
         if (request.hasWrite()) {
             submitWrite(request, caller);
@@ -90,11 +98,32 @@ final class Primary {
                     .setMaxResponseBytes(options.maxResponseBytes()));
         }
         submitEntry(entry, request, caller);
-        pendingRevocationCount += isRevocation(command) ? 1 : 0;
+        countRevocation(command, 1);
     }
 
-    private static boolean isRevocation(Command command) {
-        return command.hasRevokeSession() || command.hasSeal();
+    private void countRevocation(Command command, int increment) {
+        if (command.hasSeal() || command.getManageShardSet().hasEvict()) {
+            sealAndEvictionCount += increment;
+        } else if (command.hasRevokeSession()) {
+            long sessionId = command.getRevokeSession().getSessionId();
+            revocationCountsBySessionId.addTo(sessionId, increment);
+            revocationCountsBySessionId.remove(sessionId, 0);
+        }
+    }
+
+    /**
+     * Returns true if an entry that is not applied yet may change the answer to a renewal. The wait after a revocation
+     * counts from its commit, so no renewal that follows it may be acknowledged. And while this replica is behind the
+     * commit number, another may already have reported a new session.
+     */
+    private boolean dependsOnUnappliedEntry(List<SessionRef> references) {
+        for (SessionRef reference : references) {
+            if (revocationCountsBySessionId.containsKey(reference.getSessionId())
+                    || (!applyQueue.isEmpty() && state.sessions.findSession(reference) == null)) {
+                return true;
+            }
+        }
+        return sealAndEvictionCount > 0;
     }
 
     private void submitEntry(LogEntry.Builder entry, Request request, Caller caller) {
@@ -105,29 +134,15 @@ final class Primary {
 
     private void answerOldestRequest() {
         UnconfirmedRequest confirmed = unconfirmedRequests.remove();
-        if (confirmed.request().hasRenewSessions()) {
-            // The wait after a revocation counts from its commit, so no renewal that follows it may be acknowledged.
-            answerRenewal(confirmed.request(), confirmed.caller(), pendingRevocationCount > 0);
-        } else {
-            describeSession(confirmed.request(), confirmed.caller());
-        }
+        Request request = confirmed.request();
+        answerRenewal(
+                request,
+                confirmed.caller(),
+                dependsOnUnappliedEntry(request.getRenewSessions().getSessionsList()));
     }
 
-    private void describeSession(Request request, Caller caller) {
-        try {
-            state.checkActive();
-            Session session = state.sessions.getSession(request.getGetSession().getSessionId(), 0);
-            SessionInfo.Builder info = state.describeSession(session, sessionTimers.getRemainingMillis(session));
-            if (request.getGetSession().getWithKeys()) {
-                info.addAllKeys(state.keys.getSessionKeys(session.id));
-            }
-            caller.send(Response.newBuilder()
-                    .setId(request.getId())
-                    .setGetSession(info)
-                    .build());
-        } catch (RequestException exception) {
-            caller.sendFailure(request, exception.getFailure());
-        }
+    long getRemainingMillis(Session session) {
+        return sessionTimers.getRemainingMillis(session);
     }
 
     private void answerRenewal(Request request, Caller caller, boolean forceLogEntry) {
@@ -157,12 +172,16 @@ final class Primary {
         }
     }
 
-    /** Applies the oldest submitted entry, whose parsed form is still at hand. */
+    /** Applies one step of the oldest submitted entry, whose parsed form is still at hand. */
     void apply(long opNumber) {
-        LogWriter.Submission submission = log.takeSubmission(opNumber);
+        LogWriter.Submission submission = log.getSubmission(opNumber);
         LogEntry entry = submission.entry();
-        Response result = state.apply(opNumber, entry);
-        pendingRevocationCount -= isRevocation(entry.getWrite().getCommand()) ? 1 : 0;
+        Response result = state.apply(opNumber, entry, options.createWorkBudget());
+        if (state.isSuspended()) {
+            return;
+        }
+        log.removeOldestSubmission();
+        countRevocation(entry.getWrite().getCommand(), -1);
         if (entry.hasEndHoldId()) {
             endingHoldIds.remove(entry.getEndHoldId());
         }
@@ -187,7 +206,9 @@ final class Primary {
             return;
         }
         upgrade.raiseLevelIfSupported();
-        compactor.tick(context.getHistoryLimits());
+        if (!state.isSuspended()) {
+            compactor.tick(context.getHistoryLimits(), state.hasFeatureLevel(2));
+        }
         sessionTimers.logClockIfDue();
         endElapsedHolds();
         timerQueue.tick();

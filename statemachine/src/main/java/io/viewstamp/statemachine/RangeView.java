@@ -1,74 +1,44 @@
 package io.viewstamp.statemachine;
 
-import java.util.Collection;
-import java.util.Iterator;
-import java.util.List;
-import java.util.SequencedCollection;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The keys of a range at one revision; valid until the next change.
- *
- * @param pastRecords in key order, the state at that revision of each key that has changed since; a tombstone if absent
- * @param countCorrections add up to the range's key count at that revision minus its current one
- */
-record RangeView(
-        KeyTree tree, KeyRange range, SequencedCollection<byte[]> pastRecords, Collection<Integer> countCorrections) {
-    static RangeView ofCurrentRecords(KeyTree tree, KeyRange range) {
-        return new RangeView(tree, range, List.of(), List.of());
+/** Iterates over the keys of a range at one revision: those of a tree, with the later changes undone. */
+final class RangeView {
+    private final KeyReader reader;
+    private final KeyRange range;
+    private final KeyTree.Cursor currentRecords;
+    private final @Nullable PastRecords pastRecords;
+    private byte @Nullable [] nextCurrentRecord;
+
+    RangeView(KeyReader reader, KeyRange range, boolean descending, @Nullable PastRecords pastRecords) {
+        this.reader = reader;
+        this.range = range;
+        this.pastRecords = pastRecords;
+        this.currentRecords = reader.getTree().openCursor(range, descending);
+        this.nextCurrentRecord = currentRecords.pollRecord();
+    }
+
+    /** Must have returned true in the same step before another method is called. */
+    boolean prepare(WorkBudget budget) {
+        return pastRecords == null || pastRecords.prepare(budget);
     }
 
     int countRecords() {
-        int count = tree.countRecords(range);
-        for (int correction : countCorrections) {
-            count += correction;
-        }
-        return count;
+        return reader.getTree().countRecords(range) + (pastRecords == null ? 0 : pastRecords.getCountCorrection());
     }
 
-    /** Visits records in key order until {@code visitor} returns false, in which case the result is false. */
-    boolean scan(boolean descending, Predicate<byte[]> visitor) {
-        if (pastRecords.isEmpty()) {
-            return tree.scan(range, descending, visitor);
-        }
-        Merger merger = new Merger((descending ? pastRecords.reversed() : pastRecords).iterator(), descending, visitor);
-        return tree.scan(range, descending, merger::visitUpTo) && merger.visitUpTo(null);
-    }
-
-    /** Merges the past records into a scan of the current ones, which they replace. */
-    private static final class Merger {
-        private final Iterator<byte[]> pastRecords;
-        private final boolean descending;
-        private final Predicate<byte[]> visitor;
-        private byte @Nullable [] nextPastRecord;
-
-        Merger(Iterator<byte[]> pastRecords, boolean descending, Predicate<byte[]> visitor) {
-            this.pastRecords = pastRecords;
-            this.descending = descending;
-            this.visitor = visitor;
-            this.nextPastRecord = pastRecords.next();
-        }
-
-        /** Visits all keys up to and including that of {@code current}; with null, all that remain. */
-        boolean visitUpTo(byte @Nullable [] current) {
-            while (nextPastRecord != null) {
-                byte[] past = nextPastRecord;
-                int order = current == null
-                        ? -1
-                        : (descending ? Records.compareKeys(current, past) : Records.compareKeys(past, current));
-                if (order > 0) {
-                    break;
-                }
-                nextPastRecord = pastRecords.hasNext() ? pastRecords.next() : null;
-                if (!Records.isTombstone(past) && !visitor.test(past)) {
-                    return false;
-                }
-                if (order == 0) {
-                    return true;
-                }
+    /** Returns the next record, or null at the end. To bound its work, a call may return a tombstone to be ignored. */
+    byte @Nullable [] pollRecord() {
+        byte[] record = nextCurrentRecord;
+        if (pastRecords != null && pastRecords.hasRecord()) {
+            int order = record == null ? -1 : pastRecords.compareNextKey(record);
+            if (order < 0) {
+                return pastRecords.takeRecord();
+            } else if (order == 0) {
+                record = pastRecords.takeRecord();
             }
-            return current == null || visitor.test(current);
         }
+        nextCurrentRecord = currentRecords.pollRecord();
+        return record;
     }
 }

@@ -1,11 +1,18 @@
 package io.viewstamp.statemachine;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.ListShardSetsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionInfo;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Serves reads and streams from the state that this replica has executed, once that state is confirmed as current. */
@@ -18,27 +25,33 @@ final class Reads {
             Request request, Caller caller, @Nullable ResponseStream stream) {}
 
     private final ServiceContext context;
+    private final NamespaceOptions options;
     private final NamespaceState state;
     private final HistoryPins pins;
+    private final ToLongFunction<Session> remainingMillis;
     private final StreamTable streams;
-
-    /**
-     * Confirmed reads whose cost depends on the state; one confirmation may release thousands. A read that waits here
-     * stays linearizable, because the state that it sees is committed and no older than that at its confirmation.
-     */
-    private final ArrayDeque<UnconfirmedRequest> scans = new ArrayDeque<>(0);
-
-    private final TimeSlicer<UnconfirmedRequest> scanSlicer;
+    private final Scans scans;
     private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
-    private final Runnable confirmationAction = this::answerOldestRequest;
+    private final Runnable confirmationAction;
     private long lastProbeNanos;
+    private boolean isStopped;
 
-    Reads(ServiceContext context, NamespaceState state, HistoryPins pins) {
+    Reads(
+            ServiceContext context,
+            NamespaceOptions options,
+            NamespaceState state,
+            HistoryPins pins,
+            ApplyQueue applyQueue,
+            ToLongFunction<Session> remainingMillis) {
         this.context = context;
+        this.options = options;
         this.state = state;
         this.pins = pins;
-        this.streams = new StreamTable(context, state, pins);
-        this.scanSlicer = new TimeSlicer<>(context, scans, this::answerRead);
+        this.remainingMillis = remainingMillis;
+        this.streams = new StreamTable(context, options, state, pins);
+        this.scans = new Scans(context, options, state, pins);
+        Runnable answerAction = this::answerOldestRequest;
+        this.confirmationAction = () -> applyQueue.runAfterEntries(answerAction);
         this.lastProbeNanos = context.getNanoTime();
     }
 
@@ -48,7 +61,7 @@ final class Reads {
             controlStream(request, caller);
             return;
         }
-        int waitingCount = unconfirmedRequests.size() + scans.size();
+        int waitingCount = unconfirmedRequests.size() + scans.getScanCount();
         if (waitingCount >= MAX_UNCONFIRMED_REQUESTS) {
             throw RequestException.newOverloaded(
                     waitingCount + " requests are waiting for a quorum confirmation or a scan");
@@ -73,6 +86,9 @@ final class Reads {
     }
 
     private void answerOldestRequest() {
+        if (isStopped) {
+            return;
+        }
         UnconfirmedRequest confirmed = unconfirmedRequests.remove();
         Request request = confirmed.request();
         ResponseStream stream = confirmed.stream();
@@ -86,8 +102,7 @@ final class Reads {
                 streams.startStream(stream);
             }
         } else if (isScan(request)) {
-            scans.add(confirmed);
-            scanSlicer.drainQueue();
+            scans.addScan(request, confirmed.caller(), reader -> startRead(request, confirmed.caller(), reader));
         } else {
             answerRead(confirmed);
         }
@@ -98,7 +113,8 @@ final class Reads {
             case RANGE ->
                 !request.getRange().getRangeEnd().isEmpty()
                         || request.getRange().getRevision() != 0;
-            case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, GET_SESSION, LIST_SESSIONS -> true;
+            case GET_SESSION -> request.getGetSession().getWithKeys();
+            case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, LIST_SESSIONS -> true;
             default -> false;
         };
     }
@@ -106,8 +122,9 @@ final class Reads {
     private void answerRead(UnconfirmedRequest read) {
         Request request = read.request();
         try {
+            ResumableTask<Response.Builder> task = startRead(request, read.caller(), state.keys.liveReader);
             read.caller()
-                    .send(executeRead(request, read.caller())
+                    .send(requireNonNull(task.advance(new WorkBudget(Integer.MAX_VALUE)))
                             .setId(request.getId())
                             .build());
         } catch (RequestException exception) {
@@ -115,24 +132,45 @@ final class Reads {
         }
     }
 
-    private Response.Builder executeRead(Request request, Caller caller) {
+    private ResumableTask<Response.Builder> startRead(Request request, Caller caller, KeyReader reader) {
         Response.Builder response = Response.newBuilder();
         if (request.hasGetNamespaceInfo()) {
-            return response.setGetNamespaceInfo(state.getInfo());
+            return _ -> response.setGetNamespaceInfo(state.getInfo());
         }
         state.checkActive();
         FeatureUpgrade.checkRequest(request, state.featureLevel, context);
         if (!request.getRange().getRangeEnd().isEmpty() && !caller.isWritable()) {
             throw RequestException.newOverloaded("the connection has not read its earlier responses");
         }
+        return switch (request.getBodyCase()) {
+            case RANGE ->
+                new RangeRead(reader, request.getRange(), new ResponseLimit(state.settings)).mapResult(page -> {
+                    pins.onPageRead(request.getRange(), page);
+                    return response.setRange(page);
+                });
+            case READ_TXN -> new Transaction(state, reader, request.getReadTxn()).mapResult(response::setReadTxn);
+            case GET_SESSION -> startSessionRead(request.getGetSession(), reader);
+            default -> _ -> readInOneStep(request, response);
+        };
+    }
+
+    private ResumableTask<Response.Builder> startSessionRead(GetSessionRequest request, KeyReader reader) {
+        Session session = state.sessions.getSession(request.getSessionId(), 0);
+        SessionInfo.Builder info = state.describeSession(session, remainingMillis.applyAsLong(session));
+        if (request.getWithKeys()) {
+            Collection<ByteString> keys = state.keys.getSessionKeys(session.id);
+            if (keys.size() > options.recordsPerStep()) {
+                return new SessionKeysRead(
+                        reader.getTree(), info, keys, context.getHistoryLimits().pinnedBytes());
+            }
+            info.addAllKeys(keys);
+        }
+        return _ -> Response.newBuilder().setGetSession(info);
+    }
+
+    private Response.Builder readInOneStep(Request request, Response.Builder response) {
         long revision = state.keys.getRevision();
         return switch (request.getBodyCase()) {
-            case RANGE -> {
-                response.setRange(new Transaction(state).readRange(request.getRange()));
-                pins.onPageRead(request.getRange(), response.getRange());
-                yield response;
-            }
-            case READ_TXN -> response.setReadTxn(new Transaction(state).execute(request.getReadTxn()));
             case GET_LEADER ->
                 response.setLeader(
                         state.elections.getLeaderInfo(request.getGetLeader().getElection(), revision));
@@ -150,8 +188,17 @@ final class Reads {
         };
     }
 
-    void onApplied() {
-        streams.onApplied(state.effects);
+    void beforeApplyStep() {
+        scans.freezeStartedScans();
+    }
+
+    void afterApplyStep() {
+        if (state.isSuspended()) {
+            streams.onSuspended();
+        } else {
+            streams.onApplied(state.effects);
+            scans.resumeScans();
+        }
     }
 
     /** A periodic confirmation lets a replica that is cut off notice it, and end its streams. */
@@ -172,13 +219,13 @@ final class Reads {
 
     /** Fails every open read and stream. */
     void stop(Failure failure) {
+        isStopped = true;
         for (UnconfirmedRequest unconfirmed : unconfirmedRequests) {
             if (unconfirmed.stream() == null) {
                 unconfirmed.caller().sendFailure(unconfirmed.request(), failure);
             }
         }
-        scans.forEach(read -> read.caller().sendFailure(read.request(), failure));
-        scans.clear();
+        scans.failAllScans(failure);
         streams.failAllStreams(failure);
     }
 }

@@ -30,12 +30,13 @@ final class StreamTable {
     private final TimeSlicer<ResponseStream> catchUpSlicer;
     private int streamCount;
 
-    StreamTable(ServiceContext context, NamespaceState state, HistoryPins pins) {
+    StreamTable(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
         this.state = state;
-        this.watches = new Watches(context, state, pins);
+        this.watches = new Watches(context, options, state, pins);
         this.electionStreams = new ElectionStreams(state);
         this.ownerStreams = new ShardOwnerStreams(state);
-        this.catchUpSlicer = new TimeSlicer<>(context, catchUpQueue, this::runCatchUpStep);
+        this.catchUpSlicer = new TimeSlicer<>(
+                context, context::runInNextIteration, catchUpQueue, () -> !state.isSuspended(), this::runCatchUpStep);
     }
 
     boolean isEmpty() {
@@ -145,16 +146,22 @@ final class StreamTable {
         }
     }
 
+    void onSuspended() {
+        watches.markAffectedGroups(state.keys.history.getChangeCount() - state.keys.getCommittedChangeCount());
+    }
+
     void onApplied(Effects effects) {
+        if (watches.isRevisionLarge()) {
+            watches.publishLargeRevision(effects.keyChangeCount, this::scheduleCatchUp);
+        } else if (effects.keyChangeCount > 0) {
+            watches.publishChanges(effects.keyChangeCount);
+        }
         if (isEmpty()) {
             return;
         }
         if (state.lifecycle == NamespaceInfo.Lifecycle.SEALED) {
             failAllStreams(NamespaceState.newSealedException().getFailure());
             return;
-        }
-        if (effects.keyChangeCount > 0) {
-            watches.publishChanges(effects.keyChangeCount);
         }
         if (!effects.changedElections.isEmpty() || effects.replacedSession != null) {
             electionStreams.publishChanges(effects);
@@ -167,5 +174,6 @@ final class StreamTable {
                 failStream(stream, SessionTable.newNotFoundException(session.id).getFailure());
             }
         }
+        catchUpSlicer.drainQueue();
     }
 }

@@ -1,7 +1,9 @@
 package io.viewstamp.statemachine;
 
 import java.util.SequencedCollection;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -12,31 +14,52 @@ final class TimeSlicer<T> {
     private static final long MIN_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int ITERATION_TO_SLICE_RATIO = 8;
+    private static final int MAX_FULL_STEPS_PER_MIN_SLICE = 8;
 
     private final ServiceContext context;
+    private final Executor nextIteration;
     private final SequencedCollection<T> queue;
+    private final BooleanSupplier isReady;
     private final Consumer<T> handler;
     private long sliceNanos = MIN_SLICE_NANOS;
     private long usedNanos;
     private long yieldNanos;
+    private long minStepNanos;
 
-    TimeSlicer(ServiceContext context, SequencedCollection<T> queue, Consumer<T> handler) {
+    /**
+     * @param nextIteration runs a task in the next iteration of the event loop
+     * @param isReady while it is false, the queue waits for a later call of {@link #drainQueue}
+     */
+    TimeSlicer(
+            ServiceContext context,
+            Executor nextIteration,
+            SequencedCollection<T> queue,
+            BooleanSupplier isReady,
+            Consumer<T> handler) {
         this.context = context;
+        this.nextIteration = nextIteration;
         this.queue = queue;
+        this.isReady = isReady;
         this.handler = handler;
     }
 
     /** Passes each element to the handler, now or in a later iteration of the event loop. */
     void drainQueue() {
-        while (usedNanos < sliceNanos && !queue.isEmpty()) {
+        while (usedNanos < sliceNanos && !queue.isEmpty() && isReady.getAsBoolean()) {
             long startNanos = context.getNanoTime();
+            minStepNanos = 0;
             handler.accept(queue.removeFirst());
-            usedNanos += context.getNanoTime() - startNanos;
+            usedNanos += Math.max(minStepNanos, context.getNanoTime() - startNanos);
             if (usedNanos >= sliceNanos) {
                 yieldNanos = context.getNanoTime();
-                context.runInNextIteration(this::startTimeSlice);
+                nextIteration.execute(this::startTimeSlice);
             }
         }
+    }
+
+    /** Called by a handler that has exhausted its {@link WorkBudget}, so that a slice ends on a coarse or simulated clock too. */
+    void chargeFullStep() {
+        minStepNanos = MIN_SLICE_NANOS / MAX_FULL_STEPS_PER_MIN_SLICE;
     }
 
     private void startTimeSlice() {

@@ -1,142 +1,136 @@
 package io.viewstamp.statemachine;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.viewstamp.protocol.Compare;
-import io.viewstamp.protocol.DeleteRangeRequest;
-import io.viewstamp.protocol.DeleteRangeResponse;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.PutResponse;
-import io.viewstamp.protocol.RangeRequest;
-import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnOperationResult;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Executes the key operations of one request, which share one limit on the size of the response. */
-final class Transaction {
-    /** The bytes beyond the page size for the records that no page may omit: first keys and previous values. */
-    private static final int RESPONSE_RESERVE_BYTES = 2 * 1024 * 1024;
-
+/** Executes a transaction. As in etcd, all comparisons, nested ones included, see the state before the first operation. */
+final class Transaction implements ResumableTask<TxnResponse> {
     private final NamespaceState state;
-    private final KeyStore keys;
-    private long remainingBytes;
+    private final KeyReader reader;
+    private final ResponseLimit limit;
 
-    Transaction(NamespaceState state) {
+    /** Evaluated at the start, because elections may change between the steps of a read. */
+    private final Set<Fence> currentFences = new HashSet<>();
+
+    private final Branch root;
+
+    Transaction(NamespaceState state, KeyReader reader, TxnRequest request) {
         this.state = state;
-        this.keys = state.keys;
-        this.remainingBytes = state.settings.getMaxResponseBytes();
+        this.reader = reader;
+        this.limit = new ResponseLimit(state.settings);
+        this.root = new Branch(request);
+        evaluateFences(request);
     }
 
-    RangeResponse readRange(RangeRequest request) {
-        RangeView view = keys.getView(KeyRange.of(request.getKey(), request.getRangeEnd()), request.getRevision());
-        RangeResponse.Builder response = RangeResponse.newBuilder().setRevision(keys.getPendingRevision());
-        if (request.getCountOnly() || request.getWithCount()) {
-            response.setCount(view.countRecords());
-        }
-        if (request.getCountOnly()) {
-            return response.build();
-        }
-        if (request.getSortTarget() == RangeRequest.SortTarget.KEY) {
-            view.scan(
-                    request.getDescending(),
-                    record -> !passesFilters(record, request) || addToPage(record, request, response));
-            return response.build();
-        }
-        for (byte[] record : sortRecords(view, request)) {
-            if (!addToPage(record, request, response)) {
-                break;
+    private void evaluateFences(TxnRequest request) {
+        for (Compare compare : request.getComparesList()) {
+            if (compare.hasFence() && state.elections.isCurrent(compare.getFence())) {
+                currentFences.add(compare.getFence());
             }
         }
-        return response.build();
-    }
-
-    /** Returns the first {@code limit + 1} records, or all without a limit. Ties are in key order. */
-    private static List<byte[]> sortRecords(RangeView view, RangeRequest request) {
-        Comparator<byte[]> ascending = getSortOrder(request.getSortTarget());
-        Comparator<byte[]> order =
-                (request.getDescending() ? ascending.reversed() : ascending).thenComparing(Records::compareKeys);
-        PriorityQueue<byte[]> lastFirst = new PriorityQueue<>(order.reversed());
-        view.scan(false, record -> {
-            boolean isFull = request.getLimit() != 0 && lastFirst.size() > request.getLimit();
-            if (passesFilters(record, request) && (!isFull || order.compare(record, lastFirst.element()) < 0)) {
-                if (isFull) {
-                    lastFirst.remove();
+        for (List<TxnOperation> operations : List.of(request.getSuccessList(), request.getFailureList())) {
+            for (TxnOperation operation : operations) {
+                if (operation.hasTxn()) {
+                    evaluateFences(operation.getTxn());
                 }
-                lastFirst.add(record);
             }
-            return true;
-        });
-        List<byte[]> records = new ArrayList<>(lastFirst);
-        records.sort(order);
-        return records;
-    }
-
-    private static Comparator<byte[]> getSortOrder(RangeRequest.SortTarget target) {
-        return switch (target) {
-            case VERSION -> Comparator.comparingLong(Records::getVersion);
-            case CREATE_REVISION -> Comparator.comparingLong(Records::getCreateRevision);
-            case MOD_REVISION -> Comparator.comparingLong(Records::getModRevision);
-            case VALUE -> Records::compareValues;
-            case KEY, UNRECOGNIZED -> Records::compareKeys;
-        };
-    }
-
-    private static boolean passesFilters(byte[] record, RangeRequest request) {
-        return isWithin(Records.getModRevision(record), request.getMinModRevision(), request.getMaxModRevision())
-                && isWithin(
-                        Records.getCreateRevision(record),
-                        request.getMinCreateRevision(),
-                        request.getMaxCreateRevision());
-    }
-
-    private static boolean isWithin(long revision, long min, long max) {
-        return revision >= min && (max == 0 || revision <= max);
-    }
-
-    private boolean addToPage(byte[] record, RangeRequest request, RangeResponse.Builder response) {
-        int count = response.getKeyValuesCount();
-        boolean withValue = !request.getKeysOnly();
-        boolean isFull = !request.getRequireComplete() && getResponseBytes(record, withValue) > remainingBytes;
-        if (count > 0 && (count == request.getLimit() || isFull)) {
-            response.setMore(true);
-            return false;
         }
-        response.addKeyValues(toKeyValue(record, withValue));
-        return true;
     }
 
-    private static int getResponseBytes(byte[] record, boolean withValue) {
-        return withValue ? record.length : Records.getKeyEnd(record);
+    @Override
+    public @Nullable TxnResponse advance(WorkBudget budget) {
+        return root.chooseBranches(budget) ? root.advance(budget) : null;
     }
 
-    private KeyValue toKeyValue(byte[] record, boolean withValue) {
-        remainingBytes -= getResponseBytes(record, withValue);
-        if (remainingBytes < -RESPONSE_RESERVE_BYTES) {
-            long limitBytes = (long) state.settings.getMaxResponseBytes() + RESPONSE_RESERVE_BYTES;
-            throw new RequestException(
-                    FailureCode.LIMIT_EXCEEDED, "the response exceeds " + limitBytes + " bytes; request fewer values");
+    /** The progress of the transaction, or of a nested one. */
+    private final class Branch implements ResumableTask<TxnResponse> {
+        private final TxnRequest request;
+        private final TxnResponse.Builder response = TxnResponse.newBuilder().setSucceeded(true);
+        private final ArrayDeque<Branch> nestedBranches = new ArrayDeque<>(0);
+        private int evaluatedCompareCount;
+        private int visitedOperationCount;
+        private boolean isChosen;
+        private @Nullable ResumableTask<Boolean> comparison;
+        private @Nullable ResumableTask<TxnOperationResult.Builder> operation;
+
+        Branch(TxnRequest request) {
+            this.request = request;
         }
-        KeyValue keyValue = Records.toKeyValue(record, withValue);
-        // A cached result must not keep a value reachable that its size does not account for.
-        return withValue
-                ? keyValue
-                : keyValue.toBuilder()
-                        .setKey(UnsafeByteOperations.unsafeWrap(Records.copyKey(record)))
-                        .build();
+
+        private List<TxnOperation> getOperations() {
+            return response.getSucceeded() ? request.getSuccessList() : request.getFailureList();
+        }
+
+        /** Returns true once the comparisons of this transaction and of those in its chosen branch are evaluated. */
+        boolean chooseBranches(WorkBudget budget) {
+            while (response.getSucceeded() && evaluatedCompareCount < request.getComparesCount()) {
+                if (comparison == null) {
+                    comparison = startComparison(request.getCompares(evaluatedCompareCount));
+                }
+                Boolean holds = comparison.advance(budget);
+                if (holds == null) {
+                    return false;
+                }
+                response.setSucceeded(holds);
+                comparison = null;
+                evaluatedCompareCount++;
+            }
+            while (!isChosen
+                    && (nestedBranches.isEmpty() || nestedBranches.getLast().chooseBranches(budget))) {
+                isChosen = visitedOperationCount == getOperations().size();
+                TxnOperation visited = isChosen ? null : getOperations().get(visitedOperationCount++);
+                if (visited != null && visited.hasTxn()) {
+                    nestedBranches.add(new Branch(visited.getTxn()));
+                }
+            }
+            return isChosen;
+        }
+
+        @Override
+        public @Nullable TxnResponse advance(WorkBudget budget) {
+            while (response.getResultsCount() < getOperations().size()) {
+                if (operation == null) {
+                    operation = startOperation(getOperations().get(response.getResultsCount()));
+                }
+                TxnOperationResult.Builder result = budget.isExhausted() ? null : operation.advance(budget);
+                if (result == null) {
+                    return null;
+                }
+                response.addResults(result);
+                operation = null;
+            }
+            return response.setRevision(reader.getRevision()).build();
+        }
+
+        private ResumableTask<TxnOperationResult.Builder> startOperation(TxnOperation next) {
+            TxnOperationResult.Builder result = TxnOperationResult.newBuilder();
+            return switch (next.getBodyCase()) {
+                case RANGE -> new RangeRead(reader, next.getRange(), limit).mapResult(result::setRange);
+                case PUT -> budget -> result.setPut(putKey(state, next.getPut(), limit, budget));
+                case DELETE_RANGE ->
+                    new RangeDeletion(state.keys, next.getDeleteRange(), limit).mapResult(result::setDeleteRange);
+                case TXN -> nestedBranches.remove().mapResult(result::setTxn);
+                case BODY_NOT_SET -> throw new IllegalStateException("a logged operation has no known body");
+            };
+        }
     }
 
-    PutResponse put(PutRequest request) {
+    static PutResponse putKey(NamespaceState state, PutRequest request, ResponseLimit limit, WorkBudget budget) {
         byte[] key = request.getKey().toByteArray();
-        byte[] previous = keys.tree.get(key);
+        byte[] previous = state.keys.tree.get(key);
         ByteString value = request.getValue();
         long sessionId = request.getSessionId();
         if (sessionId != 0) {
@@ -153,74 +147,35 @@ final class Transaction {
         }
         PutResponse response = previous != null && request.getReturnPrevious()
                 ? PutResponse.newBuilder()
-                        .setPrevious(toKeyValue(previous, true))
+                        .setPrevious(limit.addRecord(previous, true))
                         .build()
                 : PutResponse.getDefaultInstance();
-        keys.put(key, previous, value, sessionId);
+        budget.chargeRecord(value.size() + (previous == null ? 0 : previous.length));
+        state.keys.put(key, previous, value, sessionId);
         return response;
     }
 
-    DeleteRangeResponse deleteRange(DeleteRangeRequest request) {
-        List<byte[]> records = new ArrayList<>();
-        keys.tree.scan(KeyRange.of(request.getKey(), request.getRangeEnd()), false, records::add);
-        DeleteRangeResponse.Builder response = DeleteRangeResponse.newBuilder().setDeletedCount(records.size());
-        for (byte[] record : records) {
-            if (request.getReturnPrevious()) {
-                response.addPrevious(toKeyValue(record, true));
-            }
-            keys.delete(record);
-        }
-        return response.build();
-    }
-
-    /** As in etcd, all comparisons, nested ones included, see the state before the first operation. */
-    TxnResponse execute(TxnRequest request) {
-        ArrayDeque<Boolean> branches = new ArrayDeque<>(2);
-        chooseBranches(request, branches);
-        return executeBranch(request, branches);
-    }
-
-    private void chooseBranches(TxnRequest request, ArrayDeque<Boolean> branches) {
-        boolean succeeded = true;
-        for (int index = 0; succeeded && index < request.getComparesCount(); index++) {
-            succeeded = evaluateCompare(request.getCompares(index));
-        }
-        branches.add(succeeded);
-        for (TxnOperation operation : succeeded ? request.getSuccessList() : request.getFailureList()) {
-            if (operation.hasTxn()) {
-                chooseBranches(operation.getTxn(), branches);
-            }
-        }
-    }
-
-    private TxnResponse executeBranch(TxnRequest request, ArrayDeque<Boolean> branches) {
-        boolean succeeded = branches.removeFirst();
-        TxnResponse.Builder response = TxnResponse.newBuilder().setSucceeded(succeeded);
-        for (TxnOperation operation : succeeded ? request.getSuccessList() : request.getFailureList()) {
-            TxnOperationResult.Builder result = TxnOperationResult.newBuilder();
-            response.addResults(
-                    switch (operation.getBodyCase()) {
-                        case RANGE -> result.setRange(readRange(operation.getRange()));
-                        case PUT -> result.setPut(put(operation.getPut()));
-                        case DELETE_RANGE -> result.setDeleteRange(deleteRange(operation.getDeleteRange()));
-                        case TXN -> result.setTxn(executeBranch(operation.getTxn(), branches));
-                        case BODY_NOT_SET -> throw new IllegalStateException("a logged operation has no known body");
-                    });
-        }
-        return response.setRevision(keys.getPendingRevision()).build();
-    }
-
-    private boolean evaluateCompare(Compare compare) {
+    private ResumableTask<Boolean> startComparison(Compare compare) {
         if (compare.hasFence()) {
-            return state.elections.isCurrent(compare.getFence());
+            return _ -> currentFences.contains(compare.getFence());
         }
         KeyRange range = KeyRange.of(compare.getKey(), compare.getRangeEnd());
-        boolean isEmpty = keys.tree.scan(range, false, _ -> false);
+        boolean isEmpty = reader.getTree().scan(range, false, _ -> false);
         if (isEmpty) {
             // An absent key has no value, and all its numbers are 0.
-            return !compare.hasValue() && holdsFor(compare, new byte[Records.HEADER_BYTES]);
+            return _ -> !compare.hasValue() && holdsFor(compare, new byte[Records.HEADER_BYTES]);
         }
-        return keys.tree.scan(range, false, record -> holdsFor(compare, record));
+        KeyTree.Cursor records = reader.getTree().openCursor(range, false);
+        return budget -> {
+            while (!budget.isExhausted()) {
+                byte[] record = records.pollRecord();
+                if (record == null || !holdsFor(compare, record)) {
+                    return record == null;
+                }
+                budget.chargeRecord(compare.getValue().size());
+            }
+            return null;
+        };
     }
 
     private static boolean holdsFor(Compare compare, byte[] record) {

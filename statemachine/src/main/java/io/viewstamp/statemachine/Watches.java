@@ -2,17 +2,21 @@ package io.viewstamp.statemachine;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  * so the number of responses follows the iterations and not the writes.
  *
  * <p>Watches that are behind share their scans of the history. After a failover all of them are, and one scan each would
- * take longer than the history is kept.
+ * take longer than the history is kept. A revision whose entry took several steps reaches its watches in the same way.
  */
 final class Watches {
-    private static final int MAX_CHANGES_PER_STEP = 4096;
     private static final int MAX_WATCHES_PER_STEP = 256;
+    private static final int MAX_BYTES_PER_STEP = 4 * 1024 * 1024;
     /** A response that has reached this size gets no further revision. */
     private static final int MAX_BATCH_BYTES = 64 * 1024;
 
@@ -82,6 +86,7 @@ final class Watches {
     }
 
     private final ServiceContext context;
+    private final NamespaceOptions options;
     private final NamespaceState state;
     private final KeyStore keys;
     private final HistoryPins pins;
@@ -92,8 +97,19 @@ final class Watches {
     /** The watches that may join another's catch-up step. One that was unwritable is absent until it is scheduled again. */
     private final Set<Watch> laggingWatches = new LinkedHashSet<>();
 
-    Watches(ServiceContext context, NamespaceState state, HistoryPins pins) {
+    /** The groups that match one of the first {@link #markedChangeCount} changes of a suspended entry. */
+    private final Set<Group> affectedGroups = new LinkedHashSet<>();
+
+    private int markedChangeCount;
+
+    /** Those with {@link Watch#withheldEvents}. The first always continues, so that retries cannot starve all. */
+    private final LinkedHashSet<Watch> withholdingWatches = new LinkedHashSet<>();
+
+    private long withheldBytes;
+
+    Watches(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
         this.context = context;
+        this.options = options;
         this.state = state;
         this.pins = pins;
         this.keys = state.keys;
@@ -111,6 +127,7 @@ final class Watches {
 
     private void removeGroup(Group group) {
         groups.remove(group.parameters);
+        affectedGroups.remove(group);
         groupIndex.remove(group.range, group);
     }
 
@@ -123,6 +140,40 @@ final class Watches {
             History.Change change = keys.history.getChange(index);
             groupIndex.forEachMatch(change.record, group -> addEvent(group, change));
         }
+    }
+
+    /** Examines those of the last {@code changeCount} changes that the latest step of an entry has added. */
+    void markAffectedGroups(int changeCount) {
+        int endIndex = keys.history.getChangeCount();
+        for (int index = endIndex - changeCount + markedChangeCount;
+                index < endIndex && affectedGroups.size() < groups.size();
+                index++) {
+            groupIndex.forEachMatch(keys.history.getKeyRecord(index), affectedGroups::add);
+        }
+        markedChangeCount = Math.max(markedChangeCount, changeCount);
+    }
+
+    boolean isRevisionLarge() {
+        return markedChangeCount > 0;
+    }
+
+    /** Leaves the affected watches behind the current revision; {@code changeCount} is 0 after a rollback. */
+    void publishLargeRevision(int changeCount, Consumer<Watch> catchUpScheduler) {
+        if (changeCount > 0) {
+            markAffectedGroups(changeCount);
+            for (Group group : affectedGroups) {
+                group.flushResponse();
+                for (Watch watch : group.watches) {
+                    if (!watch.isBehind) {
+                        watch.nextRevision = Math.max(watch.nextRevision, keys.getRevision());
+                        watch.updateLag();
+                        catchUpScheduler.accept(watch);
+                    }
+                }
+            }
+        }
+        affectedGroups.clear();
+        markedChangeCount = 0;
     }
 
     void flushResponses() {
@@ -166,26 +217,59 @@ final class Watches {
         }
     }
 
+    /** The watches of one group in a {@link CatchUpStep}, and their events. */
+    private static final class Recipients {
+        final Group group;
+        final List<Watch> watches = new ArrayList<>();
+        final List<Event> events = new ArrayList<>();
+
+        /** Of each event, the index in the history. */
+        final IntArrayList changeIndexes = new IntArrayList();
+
+        private final Map<Integer, ByteString> chunksByStart = new HashMap<>();
+
+        Recipients(Group group) {
+            this.group = group;
+        }
+
+        int countEventsBefore(int changeIndex) {
+            return History.findFirst(events.size(), index -> changeIndexes.getInt(index) >= changeIndex);
+        }
+
+        /** Encodes the events from {@code startIndex} on, once for all watches. */
+        ByteString encodeChunk(int startIndex) {
+            return chunksByStart.computeIfAbsent(
+                    startIndex,
+                    _ -> WatchResponse.newBuilder()
+                            .addAllEvents(events.subList(startIndex, events.size()))
+                            .build()
+                            .toByteString());
+        }
+    }
+
     /** One bounded scan of the history, for a watch and for lagging ones that are at most as far behind. */
     private final class CatchUpStep {
-        private record Recipients(Group group, List<Watch> watches, List<Event> events) {}
-
         private final Map<Group, Recipients> recipientsByGroup = new LinkedHashMap<>();
         private final RangeIndex<Recipients> recipientIndex = new RangeIndex<>();
         private final List<Recipients> matches = new ArrayList<>();
         private final long firstRevision;
+        private final int firstIndex;
 
         /** The size of the responses to all watches. */
         private long responseBytes;
 
+        /** The size of the previous records that were read from the history. */
+        private long copiedBytes;
+
         CatchUpStep(Watch first) {
             firstRevision = first.nextRevision;
+            firstIndex = first.findNextChange();
             addWatch(first);
             for (Watch watch :
                     laggingWatches.stream().limit(MAX_WATCHES_PER_STEP).toList()) {
                 if (!watch.caller.isWritable()) {
                     laggingWatches.remove(watch);
-                } else if (watch.nextRevision >= firstRevision) {
+                } else if (watch.nextRevision >= firstRevision && watch.findNextChange() >= firstIndex) {
                     addWatch(watch);
                 }
             }
@@ -200,28 +284,37 @@ final class Watches {
         }
 
         private Recipients createRecipients(Group group) {
-            Recipients recipients = new Recipients(group, new ArrayList<>(), new ArrayList<>());
+            Recipients recipients = new Recipients(group);
             recipientIndex.add(group.range, recipients);
             return recipients;
         }
 
         void run() {
             History history = keys.history;
-            int firstIndex = history.findRevision(firstRevision);
+            int endIndex = keys.getCommittedChangeCount();
             int index = firstIndex;
-            for (; index < history.getChangeCount(); index++) {
-                boolean isFull = index - firstIndex >= MAX_CHANGES_PER_STEP
-                        || responseBytes >= state.settings.getMaxResponseBytes();
-                if (isFull && history.getRevision(index) != history.getRevision(index - 1)) {
+            for (; index < endIndex; index++) {
+                if (endsBefore(index)) {
                     break;
                 }
                 collectEvents(index);
             }
-            long completeRevision =
-                    index < history.getChangeCount() ? history.getRevision(index) - 1 : keys.getRevision();
+            long completeRevision = index < endIndex ? history.getRevision(index) - 1 : keys.getRevision();
             for (Recipients recipients : recipientsByGroup.values()) {
-                recipients.watches.forEach(watch -> watch.finishStep(recipients.events, completeRevision));
+                for (Watch watch : recipients.watches) {
+                    watch.finishStep(recipients, completeRevision, index);
+                }
             }
+        }
+
+        /** A revision is split only if it would fill a step by itself. */
+        private boolean endsBefore(int index) {
+            int changeCount = index - firstIndex;
+            long sizeBytes = Math.max(responseBytes, copiedBytes);
+            if (changeCount > 0 && keys.history.getRevision(index) != keys.history.getRevision(index - 1)) {
+                return changeCount >= options.recordsPerStep() || sizeBytes >= state.settings.getMaxResponseBytes();
+            }
+            return changeCount >= 2 * options.recordsPerStep() || sizeBytes >= MAX_BYTES_PER_STEP;
         }
 
         private void collectEvents(int index) {
@@ -230,11 +323,13 @@ final class Watches {
                 return;
             }
             History.Change change = keys.history.getChange(index);
+            copiedBytes += change.previous == null ? 0 : change.previous.length;
             for (Recipients recipients : matches) {
                 if (recipients.group.includesType(change)) {
                     Event event = recipients.group.toEvent(change);
                     responseBytes += (long) event.getSerializedSize() * recipients.watches.size();
                     recipients.events.add(event);
+                    recipients.changeIndexes.add(index);
                 }
             }
             matches.clear();
@@ -247,6 +342,12 @@ final class Watches {
 
         /** Every matching event below this revision has been sent; unless behind, also up to the current one. */
         private long nextRevision;
+
+        /** The number of changes of {@link #nextRevision} that have been sent in fragments, or withheld. */
+        private int nextChangeIndex;
+
+        /** The first events of {@link #nextRevision}, for a client that needs the whole revision in one response. */
+        private @Nullable ResponseChunks withheldEvents;
 
         /** Halved about once a second. */
         private long recentlySentBytes;
@@ -265,9 +366,15 @@ final class Watches {
         @Override
         void start() {
             nextRevision = request.getStartRevision() == 0 ? keys.getRevision() + 1 : request.getStartRevision();
+            nextChangeIndex = nextRevision <= keys.getRevision() ? Math.max(0, request.getStartChangeIndex()) : 0;
             checkNotCompacted();
             group = groups.computeIfAbsent(
-                    request.toBuilder().clearStartRevision().build(), Watches.this::createGroup);
+                    request.toBuilder()
+                            .clearStartRevision()
+                            .clearStartChangeIndex()
+                            .clearAcceptFragments()
+                            .build(),
+                    Watches.this::createGroup);
             group.watches.add(this);
             pins.releasePin(new SuspendedWatch(caller, group.parameters));
             updateLag();
@@ -280,6 +387,7 @@ final class Watches {
             if (group == null) {
                 return;
             }
+            discardWithheldEvents();
             pins.releasePin(this);
             if (isBehind || recentlySentBytes >= MIN_BACKLOG_BYTES) {
                 pins.addPin(new SuspendedWatch(caller, group.parameters), nextRevision);
@@ -360,6 +468,7 @@ final class Watches {
 
         @Override
         void catchUp() {
+            checkWithheldBytes();
             if (!hasJoinedStep) {
                 checkNotCompacted();
                 new CatchUpStep(this).run();
@@ -367,31 +476,82 @@ final class Watches {
             hasJoinedStep = false;
         }
 
-        /** {@code events} are all that match from {@link #nextRevision} or earlier through {@code completeRevision}. */
-        private void finishStep(List<Event> events, long completeRevision) {
+        /** Returns the index in the history of the first change that is neither sent nor withheld. */
+        private int findNextChange() {
+            int index = keys.history.findRevision(nextRevision);
+            return nextChangeIndex == 0
+                    ? index
+                    : index + Math.min(nextChangeIndex, keys.history.findRevision(nextRevision + 1) - index);
+        }
+
+        /** {@code recipients} has all events from {@link #findNextChange} or earlier up to the change at {@code endIndex}. */
+        private void finishStep(Recipients recipients, long completeRevision, int endIndex) {
             if (!caller.isWritable()) {
                 // An earlier watch of this step has filled the same connection.
                 return;
             }
-            hasJoinedStep = completeRevision >= nextRevision;
-            List<Event> unsentEvents = selectUnsentEvents(events);
-            if (completeRevision >= nextRevision || completeRevision == keys.getRevision()) {
-                sendResponse(
-                        WatchResponse.newBuilder().addAllEvents(unsentEvents),
-                        Math.max(nextRevision - 1, completeRevision));
+            int startIndex = findNextChange();
+            hasJoinedStep = completeRevision >= nextRevision || endIndex > startIndex;
+            boolean hasEvents =
+                    withheldEvents != null || recipients.countEventsBefore(startIndex) < recipients.events.size();
+            if (hasJoinedStep || completeRevision == keys.getRevision()) {
+                sendEvents(recipients, Math.max(nextRevision - 1, completeRevision), startIndex, endIndex);
             }
             updateLag();
             hasJoinedStep &= isBehind;
             if (isProgressRequested && !isBehind) {
                 isProgressRequested = false;
-                if (!unsentEvents.isEmpty()) {
+                if (hasEvents) {
                     sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
                 }
             }
         }
 
+        private void sendEvents(Recipients recipients, long completeRevision, int startIndex, int endIndex) {
+            int completeIndex = Math.min(endIndex, keys.history.findRevision(completeRevision + 1));
+            boolean sendsFragments = request.getAcceptFragments() && state.hasFeatureLevel(2) && withheldEvents == null;
+            int sentEndIndex = sendsFragments ? endIndex : completeIndex;
+            int firstEvent = recipients.countEventsBefore(startIndex);
+            int firstWithheldEvent = Math.max(firstEvent, recipients.countEventsBefore(sentEndIndex));
+            if (firstEvent < firstWithheldEvent || completeRevision >= nextRevision || endIndex == completeIndex) {
+                nextChangeIndex = sentEndIndex - completeIndex;
+                sendResponse(
+                        WatchResponse.newBuilder()
+                                .addAllEvents(recipients.events.subList(firstEvent, firstWithheldEvent)),
+                        completeRevision);
+            }
+            nextChangeIndex = endIndex - completeIndex;
+            if (firstWithheldEvent < recipients.events.size()) {
+                if (withheldEvents == null) {
+                    withheldEvents = new ResponseChunks(Response.WATCH_FIELD_NUMBER);
+                    withholdingWatches.add(this);
+                }
+                ByteString chunk = recipients.encodeChunk(firstWithheldEvent);
+                withheldEvents.addChunk(chunk);
+                withheldBytes += chunk.size();
+            }
+        }
+
+        private void checkWithheldBytes() {
+            if (withheldEvents != null) {
+                long memoryBytes = context.getHistoryLimits().pinnedBytes();
+                withheldEvents.checkSize(memoryBytes);
+                if (withheldBytes > ResponseChunks.getMaxBytes(memoryBytes) && !equals(withholdingWatches.getFirst())) {
+                    throw RequestException.newOverloaded(
+                            "other watches hold " + withheldBytes + " bytes of a large revision");
+                }
+            }
+        }
+
+        private void discardWithheldEvents() {
+            withheldBytes -= withheldEvents == null ? 0 : withheldEvents.getSizeBytes();
+            withholdingWatches.remove(this);
+            withheldEvents = null;
+        }
+
         private void sendResponse(WatchResponse.Builder response, long completeRevision) {
             sendResponse(response.setCompleteRevision(completeRevision)
+                    .setNextChangeIndex(nextChangeIndex)
                     .setRevision(keys.getRevision())
                     .build());
         }
@@ -400,7 +560,14 @@ final class Watches {
             nextRevision = response.getCompleteRevision() + 1;
             silentRoundCount = 0;
             recentlySentBytes += response.getSerializedSize();
-            send(Response.newBuilder().setWatch(response));
+            Response.Builder frame = Response.newBuilder().setWatch(response);
+            if (withheldEvents != null) {
+                recentlySentBytes += withheldEvents.getSizeBytes();
+                withheldEvents.addChunk(response.toByteString());
+                withheldEvents.appendTo(frame.setWatch(response.toBuilder().clearEvents()));
+                discardWithheldEvents();
+            }
+            send(frame);
         }
     }
 }

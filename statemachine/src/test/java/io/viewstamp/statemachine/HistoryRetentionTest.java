@@ -14,6 +14,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
+import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +167,16 @@ class HistoryRetentionTest {
         group.runUntilIdle();
         assertThat(caller.getEvents()).hasSize(5 + KEY_COUNT);
         assertHistoryIsUnpinnedAfter(6000);
+    }
+
+    @Test
+    void deletionThatIsTheLastRevisionFreesAFullNode() throws IOException {
+        group.historyLimits = new HistoryLimits(1000, 1000, 1000);
+        long revision = group.execute(delete("k", "l")).getRevision();
+        assertHistoryIsUnpinnedAfter(8000);
+        group.advanceTime(60_000);
+        assertThat(group.getRevision()).isEqualTo(revision + 1);
+        group.restoreBackup();
     }
 
     @Test

@@ -2,6 +2,8 @@ package io.viewstamp.statemachine;
 
 import static io.viewstamp.statemachine.Requests.compact;
 import static io.viewstamp.statemachine.Requests.delete;
+import static io.viewstamp.statemachine.Requests.executeAll;
+import static io.viewstamp.statemachine.Requests.put;
 import static io.viewstamp.statemachine.Requests.putEphemeral;
 import static io.viewstamp.statemachine.Requests.selectRange;
 import static io.viewstamp.statemachine.Requests.toBytes;
@@ -28,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyModelTest {
-    private final TestGroup group = TestGroup.createActive();
+    private TestGroup group;
     private final NaiveKeyStore model = new NaiveKeyStore();
     private final List<OpenWatch> watches = new ArrayList<>();
     private Random random;
@@ -42,7 +44,7 @@ class KeyModelTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void transactionsAndWatchesMatchTheModelAcrossViewChangesAndSnapshots(long seed) throws IOException {
-        random = new Random(seed);
+        createGroup(seed);
         for (int step = 0; step < 2500; step++) {
             runTransaction(generateTxn(0));
             int choice = random.nextInt(100);
@@ -74,7 +76,7 @@ class KeyModelTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void readsAtOnePastRevisionMatchTheModelWhileKeysChange(long seed) {
-        random = new Random(seed);
+        createGroup(seed);
         long revision = 1;
         for (int step = 0; step < 2000; step++) {
             // Without reads of its own, which would replace the index of the past revision.
@@ -101,6 +103,43 @@ class KeyModelTest {
             runTransaction(writes.build());
             runTransaction(TxnRequest.newBuilder().addSuccess(read).build());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void readsAcrossManyBlocksOfHistoryMatchTheModel(long seed) throws IOException {
+        createGroup(seed);
+        for (int step = 0; step < 10_000; step++) {
+            String key = generateKey();
+            int choice = random.nextInt(100);
+            runTransaction(executeAll(
+                            choice < 20
+                                    ? delete(key, choice == 0 ? generateRangeEnd(key) : "")
+                                    : put(key, generateKey()))
+                    .getTxn());
+            if (step == 7000) {
+                model.compactRevision = 2500;
+                group.execute(compact(model.compactRevision));
+            } else if (step == 9000) {
+                group.restoreBackup();
+                group.changeView(true, 0);
+            } else if (step % 20 == 0) {
+                runTransaction(TxnRequest.newBuilder()
+                        .addSuccess(TxnOperation.newBuilder()
+                                .setRange(selectRange(key, generateRangeEnd(key))
+                                        .setRevision(random.nextLong(model.getRevision()))
+                                        .setDescending(random.nextBoolean())
+                                        .setWithCount(true)))
+                        .build());
+            }
+        }
+    }
+
+    /** An odd seed splits almost every request into steps. */
+    private void createGroup(long seed) {
+        random = new Random(seed);
+        group = TestGroup.createActive(
+                new NamespaceOptions(16 << 20, 300_000, 100, 1 << 20, 2 << 20, seed % 2 == 1 ? (int) seed : 1024), 0);
     }
 
     private void runTransaction(TxnRequest txn) {

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
@@ -20,7 +21,15 @@ final class TestCaller implements Caller {
 
     @Override
     public void send(Response response) {
-        responses.add(response);
+        try {
+            // As on the wire, parsing merges the chunks of a large response.
+            responses.add(
+                    response.getUnknownFields().asMap().isEmpty()
+                            ? response
+                            : Response.parseFrom(response.toByteString()));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new AssertionError(exception);
+        }
         onSend.run();
     }
 

@@ -34,6 +34,7 @@ final class TestGroup implements ServiceContext {
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> backgroundActions = new ArrayDeque<>();
     NamespaceService primary;
     NamespaceService backup;
     long commitNumber;
@@ -99,9 +100,16 @@ final class TestGroup implements ServiceContext {
         deferredActions.add(action);
     }
 
+    @Override
+    public void runInBackground(Runnable action) {
+        backgroundActions.add(action);
+    }
+
     void runDeferredActions() {
-        while (!deferredActions.isEmpty()) {
-            deferredActions.remove().run();
+        while (!deferredActions.isEmpty() || !backgroundActions.isEmpty()) {
+            (deferredActions.isEmpty() ? backgroundActions : deferredActions)
+                    .remove()
+                    .run();
         }
     }
 
@@ -241,6 +249,11 @@ final class TestGroup implements ServiceContext {
         }
         commitEntries();
         nowMillis += outageMillis;
+        swapPrimary();
+    }
+
+    void swapPrimary() {
+        primary.stopServing();
         NamespaceService formerPrimary = primary;
         primary = backup;
         backup = formerPrimary;

@@ -299,7 +299,10 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<Watch> watchAsync(KeyRange keys, long startRevision, WatchListener listener) {
-        return raw.watch(createWatch(keys, startRevision), new StreamListener<>() {
+        WatchRequest request = createWatch(keys, startRevision).toBuilder()
+                .setAcceptFragments(true)
+                .build();
+        return raw.watch(request, new StreamListener<>() {
             @Override
             public void onMessage(WatchResponse response) {
                 for (Event event : response.getEventsList()) {

@@ -30,6 +30,9 @@ final class GroupCheckpoints implements Checkpoints {
     private long measuredOpNumber;
     private long checkpointBytes;
 
+    /** Has yet to apply the entries of a checkpoint that is due. */
+    private @Nullable GroupService awaitedService;
+
     /** Differs between replicas, so that the members of a group do not all write a checkpoint at the same moment. */
     private double thresholdFactor;
 
@@ -47,7 +50,7 @@ final class GroupCheckpoints implements Checkpoints {
 
     /** Starts a checkpoint or rewrites the group's records, if either is due. */
     void maintain(Replica replica, GroupService service) {
-        if (writing) {
+        if (writing || service.equals(awaitedService)) {
             return;
         }
         long minLogBytes = replicaLoop.getContext().options().minCheckpointLogBytes();
@@ -58,9 +61,16 @@ final class GroupCheckpoints implements Checkpoints {
         }
         boolean due = replica.getLogBytesSinceCheckpoint() >= thresholdBytes
                 && replica.getCommitNumber() > log.getCheckpointOpNumber();
-        if (due && replicaLoop.tryStartCheckpoint()) {
-            writeCheckpoint(replica.getCommitNumber(), service);
-        } else if (!due && log.isRewriteRequested()) {
+        awaitedService = due ? service : null;
+        if (due) {
+            long opNumber = replica.getCommitNumber();
+            service.runAfterApplied(() -> {
+                awaitedService = null;
+                if (replicaLoop.tryStartCheckpoint()) {
+                    writeCheckpoint(opNumber, service);
+                }
+            });
+        } else if (log.isRewriteRequested()) {
             replica.rewriteStorage();
         }
     }

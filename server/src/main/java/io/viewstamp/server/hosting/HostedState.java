@@ -157,6 +157,16 @@ final class HostedState implements ServiceContext {
         group.getLoop().runInNextIteration(createServingTask(action));
     }
 
+    @Override
+    public void runInBackground(Runnable action) {
+        GroupService owner = getService();
+        group.getLoop().runInNextIteration(() -> {
+            if (hasService(owner)) {
+                group.callService(_ -> action.run());
+            }
+        });
+    }
+
     private Runnable createServingTask(Runnable action) {
         GroupService owner = getService();
         return () -> group.callServingService(current -> {

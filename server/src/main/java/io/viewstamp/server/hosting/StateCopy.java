@@ -20,12 +20,14 @@ final class StateCopy {
     /** Called on the group's loop. {@code callback} runs on {@code executor}, with null after a failure. */
     static void start(HostedGroup group, Executor executor, Consumer<@Nullable GroupService> callback) {
         group.callReplica(replica -> group.callService(service -> {
-            Snapshot snapshot = service.takeSnapshot();
             Map<Long, byte[]> commands = replica.getUncommittedCommands();
-            executor.execute(() -> {
-                GroupService copy = build(group, snapshot, commands);
-                group.getLoop().execute(snapshot::release);
-                callback.accept(copy);
+            service.runAfterApplied(() -> {
+                Snapshot snapshot = service.takeSnapshot();
+                executor.execute(() -> {
+                    GroupService copy = build(group, snapshot, commands);
+                    group.getLoop().execute(snapshot::release);
+                    callback.accept(copy);
+                });
             });
         }));
     }
@@ -35,7 +37,12 @@ final class StateCopy {
             snapshot.writeTo(content);
             GroupService copy =
                     group.getState().loadService(content.toByteString().newInput());
-            commands.forEach(copy::apply);
+            commands.forEach((opNumber, command) -> {
+                boolean isApplied = false;
+                while (!isApplied) {
+                    isApplied = copy.applyStep(opNumber, command);
+                }
+            });
             return copy;
         } catch (IOException | RuntimeException e) {
             LOG.error("Cannot copy the state of group {}", group.getGroupId(), e);

@@ -20,11 +20,15 @@ final class StateLoader {
     /** Added to each command's length, so that the byte limit also bounds the number of commands. */
     private static final int COMMAND_OVERHEAD_BYTES = 256;
 
+    /** What a step counts that leaves its command unfinished. */
+    private static final int FULL_STEP_BYTES = SLICE_BYTES / 8;
+
     private final HostedGroup group;
     private final long createdNanos;
     private final boolean downloaded;
     private long executedOpNumber;
     private boolean started;
+    private byte @Nullable [] suspendedCommand;
 
     /** What was committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
     private long committedBytes;
@@ -117,9 +121,14 @@ final class StateLoader {
                 group.getLoop().runInNextIteration(() -> continueLoading(service));
                 return;
             }
-            byte[] command = replica.findCommand(++executedOpNumber);
+            byte[] command = suspendedCommand != null ? suspendedCommand : replica.findCommand(executedOpNumber + 1);
+            suspendedCommand = command == null || service.applyStep(executedOpNumber + 1, command) ? null : command;
+            if (suspendedCommand != null) {
+                remainingBytes -= FULL_STEP_BYTES;
+                continue;
+            }
+            executedOpNumber++;
             if (command != null) {
-                service.apply(executedOpNumber, command);
                 remainingBytes -= command.length + COMMAND_OVERHEAD_BYTES;
             }
         }

@@ -49,7 +49,8 @@ public final class Cluster {
                 drawLogUniform(random, 1000, 100_000),
                 drawPercent(random, 20) ? 3 : 1000,
                 drawLogUniform(random, 1 << 10, 1 << 20),
-                NamespaceOptions.DEFAULT.maxResponseBytes());
+                NamespaceOptions.DEFAULT.maxResponseBytes(),
+                drawPercent(random, 50) ? 1 : NamespaceOptions.DEFAULT.recordsPerStep());
         return new NodeOptions(
                 namespace,
                 drawLogUniform(random, 256, 32 << 10),
