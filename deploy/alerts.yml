@@ -55,6 +55,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A namespace whose primary is on {{ $labels.instance }} has used over 80% of its quota.
+      - alert: ViewstampBudgetAlmostExhausted
+        expr: viewstamp_resource_used{resource=~"memory_bytes|disk_bytes|connections"} > 0.8 * viewstamp_resource_limit
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used over 80% of its {{ $labels.resource }}. Delete keys, or add capacity."
       - alert: ViewstampHeapAlmostFull
         expr: jvm_memory_used_bytes{job="viewstamp",area="heap"} / jvm_memory_max_bytes > 0.9
         for: 10m

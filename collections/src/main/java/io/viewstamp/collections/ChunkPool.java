@@ -43,4 +43,12 @@ public final class ChunkPool {
             minCountSinceTrim = CHUNKS.size();
         }
     }
+
+    /** Discards the chunks beyond {@code maxBytes}. */
+    public static synchronized void limitBytes(long maxBytes) {
+        while (CHUNKS.size() > maxBytes / CHUNK_BYTES) {
+            CHUNKS.removeFirst();
+        }
+        minCountSinceTrim = Math.min(minCountSinceTrim, CHUNKS.size());
+    }
 }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param primary the primary of {@code view}, whether or not that view has started
  * @param serving true on a primary that accepts requests
  * @param caughtUpBackups on a primary: the backups that could take over without a long state transfer
+ * @param copyBytes the room that another node needs for a new replica
  */
 public record LocalReplica(
         long groupId,
@@ -22,7 +23,8 @@ public record LocalReplica(
         String primary,
         boolean serving,
         List<String> caughtUpBackups,
-        long storedBytes) {
+        long storedBytes,
+        long copyBytes) {
 
     /** The replica's status, reduced to what the manager distinguishes. */
     public enum Phase {

@@ -1,5 +1,6 @@
 package io.viewstamp.management;
 
+import com.google.protobuf.ByteString;
 import java.util.random.RandomGenerator;
 
 /**
@@ -32,6 +33,19 @@ public interface ManagerHost {
 
     /** Returns the longest time for which another event loop of this node has not run. */
     long getLoopStallNanos();
+
+    /** Returns what each heartbeat carries to {@link #onCapacityReport}. */
+    default ByteString getCapacityReport() {
+        return ByteString.EMPTY;
+    }
+
+    /** Returns a number that changes when the report should not wait for the periodic heartbeats. */
+    default long getCapacityReportVersion() {
+        return 0;
+    }
+
+    /** {@code report} is empty if {@code node} has none. */
+    default void onCapacityReport(String node, ByteString report) {}
 
     /** The cluster id was restored, initialized or adopted from a peer; called at most once. */
     void onClusterIdChanged(long clusterId);

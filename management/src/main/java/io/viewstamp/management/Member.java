@@ -6,6 +6,7 @@ import java.util.List;
  * A node of the cluster as this node sees it. The load figures are derived from descriptors and primary hints.
  *
  * @param processId {@link Manager#getProcessId} of the node's latest known run
+ * @param freeBytes about the size of the largest replica that the node has room for
  */
 public record Member(
         String name,
@@ -17,7 +18,8 @@ public record Member(
         NodeIntent intent,
         int replicaCount,
         int primaryCount,
-        long storedBytes) {
+        long storedBytes,
+        long freeBytes) {
 
     /** The gossip layer's verdict. */
     public enum State {

@@ -14,6 +14,12 @@ public interface ReplicaController {
      */
     void startReplica(GroupDescriptor descriptor, StartMode mode);
 
+    /** Returns the size of the largest replica that this node has room for. */
+    long getFreeBytes();
+
+    /** Reserves room for a new replica for a few seconds, or renews that. Returns false if it does not fit. */
+    boolean tryReserveReplica(long groupId, long replicaBytes);
+
     /** Passes a later epoch, which excludes this node, to the local replica. The protocol decides when it retires. */
     void announceDescriptor(GroupDescriptor descriptor);
 

@@ -88,6 +88,21 @@ final class OracleProtocol {
             }
 
             @Override
+            public long getFreeBytes() {
+                return node.capacityBytes
+                        - node.replicas.keySet().stream()
+                                .filter(groups::containsKey)
+                                .mapToLong(groupId -> groups.get(groupId).storedBytes)
+                                .sum();
+            }
+
+            // The learner that a grant starts is the reservation.
+            @Override
+            public boolean tryReserveReplica(long groupId, long replicaBytes) {
+                return node.replicas.containsKey(groupId) || replicaBytes <= getFreeBytes();
+            }
+
+            @Override
             public void announceDescriptor(GroupDescriptor descriptor) {
                 assertThat(descriptor.members()).doesNotContain(node.name);
                 node.replicas.computeIfPresent(
@@ -227,6 +242,7 @@ final class OracleProtocol {
                 primary,
                 !caughtUp.isEmpty(),
                 caughtUp,
+                storedBytes,
                 storedBytes);
         if (!replica.equals(node.replicas.put(replica.groupId(), replica))) {
             node.schedule(0, () -> node.manager.onReplicaChanged(replica));

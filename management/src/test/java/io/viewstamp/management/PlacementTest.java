@@ -99,6 +99,25 @@ class PlacementTest {
     }
 
     @Test
+    void concurrentRepairsOverfillNoNodeAndFinishOnceThereIsRoom() {
+        long groupBytes = 40 << 20;
+        TestCluster cluster = TestCluster.create(5, 7, 21);
+        cluster.getNode(0).manager.setBalancerPaused(true);
+        cluster.protocol.groups.values().forEach(group -> group.storedBytes = groupBytes);
+        // Each node has room for one more replica.
+        cluster.nodes.values().forEach(node -> node.capacityBytes = (node.replicas.size() + 2L) * groupBytes - 1);
+        cluster.getNode(6).kill();
+        cluster.runFor(TestNode.REPLACEMENT_TIMEOUT);
+        cluster.runUntilStable(ofSeconds(60));
+        assertThat(cluster.protocol.reconfigurationCount).isBetween(4, 6);
+        assertThat(cluster.getRunningNodes()).allMatch(node -> node.replicas.size() * groupBytes <= node.capacityBytes);
+
+        cluster.addNodes(1);
+        cluster.runUntil(
+                ofSeconds(30), () -> cluster.getNode(0).manager.findMember("n6").replicaCount() == 0);
+    }
+
+    @Test
     void restartMovesNoReplica() {
         TestCluster cluster = TestCluster.create(4, 12, 60);
         cluster.getNode(5).kill();

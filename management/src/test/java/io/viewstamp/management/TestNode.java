@@ -26,6 +26,7 @@ final class TestNode implements ManagerHost {
     boolean running;
     long wallClockOffsetMicros;
     long syncStallNanos;
+    long capacityBytes = 1L << 50;
     long loopStallNanos;
     long sentMessageCount;
     long sentBytes;

@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.ResourceUsage;
 import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.DataPlane.HostedReplica;
@@ -24,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,10 @@ final class MetricsExporter {
         }
         if (health != null) {
             snapshots.addAll(createClusterGauges(health));
+            snapshots.add(createResourceGauge(
+                    "viewstamp_resource_used", "Use of a budget of this node.", health, ResourceUsage::getUsed));
+            snapshots.add(createResourceGauge(
+                    "viewstamp_resource_limit", "Limit of a budget of this node.", health, ResourceUsage::getLimit));
             snapshots.addAll(createReplicaGauges(health.replicas()));
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -131,6 +137,18 @@ final class MetricsExporter {
                                 .mapToDouble(info -> (double) info.getStoredBytes() / info.getQuotaBytes())
                                 .max()
                                 .orElse(0)));
+    }
+
+    private static GaugeSnapshot createResourceGauge(
+            String name, String help, NodeHealth health, ToLongFunction<ResourceUsage> value) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+        for (ResourceUsage usage : health.resources()) {
+            gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of("resource", usage.getResource()))
+                    .value((double) value.applyAsLong(usage))
+                    .build());
+        }
+        return gauge.build();
     }
 
     private static GaugeSnapshot createGauge(String name, String help, double value) {

@@ -8,8 +8,9 @@ public final class ResourceBudget {
 
     private final String resource;
     private final String nodeName;
-    private final long limit;
+
     private final AtomicLong used = new AtomicLong();
+    private volatile long limit;
 
     /** @param resource the name in refusals, in the cluster status and in metrics, with its unit */
     public ResourceBudget(String resource, String nodeName, long limit) {
@@ -53,6 +54,10 @@ public final class ResourceBudget {
 
     public long getLimit() {
         return limit;
+    }
+
+    public void setLimit(long limit) {
+        this.limit = limit;
     }
 
     /** Returns true if more than three quarters are used, so that holders without progress should be evicted. */

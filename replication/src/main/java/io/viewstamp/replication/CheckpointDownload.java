@@ -58,7 +58,8 @@ final class CheckpointDownload {
     }
 
     private void requestChunks() {
-        while (requestedBytes < Math.min(sizeBytes, writtenBytes + windowBytes)) {
+        int allowedBytes = Math.clamp(context.host.getMaxDownloadWindowBytes(source), MIN_WINDOW_BYTES, windowBytes);
+        while (requestedBytes < Math.min(sizeBytes, writtenBytes + allowedBytes)) {
             if (!earlyChunks.containsKey(requestedBytes)) {
                 monitor.sendRequest(new GetCheckpointChunk(opNumber, requestedBytes));
             }

@@ -57,6 +57,9 @@ public interface Replica {
     /** Returns the size of the log entries after the latest checkpoint, for the host's checkpoint policy. */
     long getLogBytesSinceCheckpoint();
 
+    /** Returns the size of all entries in memory. */
+    long getLogBytes();
+
     /** Returns the highest op-number that was passed to the host or covered by an installed checkpoint. */
     long getCommitNumber();
 

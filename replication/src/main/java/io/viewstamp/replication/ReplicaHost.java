@@ -21,6 +21,16 @@ public interface ReplicaHost {
     /** Returns the node-level failure detector's verdict; true for a node that it has not judged yet. */
     boolean isReachable(String node);
 
+    /** Returns how much log before the checkpoint may stay for members that lag. 0 also ends their transfers. */
+    default long getMaxRetainedLogBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns how many bytes of a checkpoint from {@code source} both nodes have memory for at once. */
+    default long getMaxDownloadWindowBytes(String source) {
+        return Long.MAX_VALUE;
+    }
+
     /** Asks for one call of {@link Replica#flush} at the end of this event loop iteration. */
     void requestFlush();
 

@@ -20,8 +20,11 @@ final class StateSource {
     private static final int MAX_REPLY_BYTES = 4 * 1024 * 1024;
     private static final long MAX_PINNED_BYTES = 256L * 1024 * 1024;
 
-    /** The log after {@code opNumber}, and the checkpoint at {@code opNumber} if there is a reader. */
-    private record Pin(long opNumber, Checkpoints.@Nullable Reader reader, long usedMillis) {}
+    /** The log after {@code opNumber}, and the checkpoint at {@code opNumber} if there is a reader.
+     *
+     * @param readMillis when the pin was set or data was last requested
+     */
+    private record Pin(long opNumber, Checkpoints.@Nullable Reader reader, long usedMillis, long readMillis) {}
 
     private final ReplicaContext context;
     private final ReplicaState state;
@@ -36,7 +39,20 @@ final class StateSource {
         long afterOpNumber = request.afterOpNumber();
         if (afterOpNumber < state.log.getBaseOpNumber()) {
             Pin pin = pins.get(node);
-            long opNumber = pin != null && pin.reader() != null ? pin.opNumber() : state.getCheckpointOpNumber();
+            // A node that leaves an offer unused may have no memory for it, and a later checkpoint may be smaller.
+            if (pin != null
+                    && pin.reader() != null
+                    && context.clock.getMillisSince(pin.readMillis()) <= Timeouts.DOWNLOAD_STALL_MILLIS) {
+                renewPin(node);
+                context.send(
+                        node,
+                        new CheckpointOffer(
+                                request.transferId(),
+                                pin.opNumber(),
+                                pin.reader().getSizeBytes()));
+                return;
+            }
+            long opNumber = state.getCheckpointOpNumber();
             Checkpoints.Reader reader = pinCheckpoint(node, opNumber);
             if (reader != null) {
                 context.send(node, new CheckpointOffer(request.transferId(), opNumber, reader.getSizeBytes()));
@@ -63,9 +79,14 @@ final class StateSource {
 
     /** The node still waits for a reply, so its pin must not expire. */
     void onProbe(String node, TransferProbe probe) {
-        pins.computeIfPresent(node, (_, pin) -> new Pin(pin.opNumber(), pin.reader(), context.clock.getMillis()));
+        renewPin(node);
         context.send(node, new TransferProbeReply(probe.probeId(), false));
         context.send(node, new TransferProbeReply(probe.probeId(), true));
+    }
+
+    private void renewPin(String node) {
+        pins.computeIfPresent(
+                node, (_, pin) -> new Pin(pin.opNumber(), pin.reader(), context.clock.getMillis(), pin.readMillis()));
     }
 
     private void sendChunk(String node, GetCheckpointChunk request, byte[] bytes) {
@@ -88,7 +109,8 @@ final class StateSource {
 
     @SuppressWarnings("ReferenceEquality")
     private void setPin(String node, long opNumber, Checkpoints.@Nullable Reader reader) {
-        Pin previous = pins.put(node, new Pin(opNumber, reader, context.clock.getMillis()));
+        long nowMillis = context.clock.getMillis();
+        Pin previous = pins.put(node, new Pin(opNumber, reader, nowMillis, nowMillis));
         if (previous != null && previous.reader() != reader) {
             release(previous);
         }

@@ -137,12 +137,19 @@ public final class ViewstampedReplica implements Replica {
 
     private void trimLog() {
         long baseOpNumber = state.log.getBaseOpNumber();
-        if (baseOpNumber == state.getCheckpointOpNumber()
-                || context.clock.getMillisSince(checkpointMillis) < Timeouts.LOG_TRIM_DELAY_MILLIS) {
+        if (baseOpNumber == state.getCheckpointOpNumber()) {
             return;
         }
+        long maxRetainedBytes = host.getMaxRetainedLogBytes();
+        boolean retained = getLogBytes() - getLogBytesSinceCheckpoint() <= maxRetainedBytes;
+        if (retained && context.clock.getMillisSince(checkpointMillis) < Timeouts.LOG_TRIM_DELAY_MILLIS) {
+            return;
+        }
+        if (maxRetainedBytes == 0 && stateSource.getPinnedOpNumber() < state.getCheckpointOpNumber()) {
+            stateSource.close();
+        }
         long opNumber = Math.min(state.getCheckpointOpNumber(), stateSource.getPinnedOpNumber());
-        if (transitions.getRole() instanceof Primary primary) {
+        if (retained && transitions.getRole() instanceof Primary primary) {
             opNumber = Math.min(opNumber, primary.getRetainedOpNumber());
         }
         if (opNumber > baseOpNumber) {
@@ -222,6 +229,11 @@ public final class ViewstampedReplica implements Replica {
     @Override
     public long getLogBytesSinceCheckpoint() {
         return state.log.getBytesAfter(state.getCheckpointOpNumber());
+    }
+
+    @Override
+    public long getLogBytes() {
+        return state.log.getBytesAfter(state.log.getBaseOpNumber());
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.statemachine.GroupService;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,6 +52,9 @@ public interface DataPlane {
     /** Returns the longest time for which any other event loop of this node has not run. */
     long getLoopStallNanos();
 
+    /** Returns the accounts of this node's memory and disk, and the reports of other nodes. */
+    MemoryLedger getLedger();
+
     /** Sets the route for redirects; a local replica's later epoch or view overrides it. */
     void setRoute(Route route);
 
@@ -87,6 +91,9 @@ public interface DataPlane {
     /** Handles a unary group request on this node with a node's rights. The callback runs exactly once. */
     void callLocalGroup(Request request, Consumer<Response> callback);
 
-    /** A local replica and the counters of its namespace, which are empty while its state is {@code loading}. */
-    record HostedReplica(long groupId, ReplicaReport report, boolean loading, NamespaceInfo info) {}
+    /** A local replica and the counters of its namespace, which are empty while its state is {@code loading}.
+     *
+     * @param copyBytes the memory that a new replica needs for a copy of this one
+     */
+    record HostedReplica(long groupId, ReplicaReport report, boolean loading, NamespaceInfo info, long copyBytes) {}
 }

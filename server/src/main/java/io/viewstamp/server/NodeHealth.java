@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.protocol.ResourceUsage;
 import io.viewstamp.server.DataPlane.HostedReplica;
 import java.util.List;
 
@@ -18,7 +19,8 @@ public record NodeHealth(
         List<String> nodeStates,
         int notServingGroupCount,
         int degradedGroupCount,
-        int noMajorityGroupCount) {
+        int noMajorityGroupCount,
+        List<ResourceUsage> resources) {
 
     public boolean isReady() {
         return readinessProblems.isEmpty();

@@ -2,6 +2,7 @@ package io.viewstamp.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.netty.NettyRuntime;
 import io.viewstamp.server.netty.SocketAddresses;
@@ -55,7 +56,7 @@ public final class Server implements AutoCloseable {
                 storageOptions,
                 environment,
                 runtime,
-                new NodeBudget(name, options.limits()),
+                new NodeBudget(name, options.limits(), () -> DiskSpace.measureDirectory(options.dataDirectory())),
                 TimingLog.startIfEnabled(options.observer(), runtime.getReplicaLoops()));
     }
 

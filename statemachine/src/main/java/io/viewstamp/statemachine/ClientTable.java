@@ -36,6 +36,14 @@ final class ClientTable {
         }
     }
 
+    int getClientCount() {
+        return clients.size();
+    }
+
+    long getResultBytes() {
+        return resultBytes;
+    }
+
     void unregister(long clientId) {
         Client client = clients.remove(clientId);
         if (client != null) {

@@ -19,6 +19,10 @@ final class ElectionBudget {
         storedBytes += addedBytes;
     }
 
+    long getStoredBytes() {
+        return storedBytes;
+    }
+
     boolean isHalfUsed() {
         return storedBytes > MAX_STORED_BYTES / 2;
     }

@@ -45,6 +45,10 @@ final class Elections {
         this.effects = effects;
     }
 
+    long getStoredBytes() {
+        return budget.getStoredBytes();
+    }
+
     Collection<Hold> getHolds() {
         return holds.values();
     }

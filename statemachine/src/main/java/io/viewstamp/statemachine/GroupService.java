@@ -70,4 +70,6 @@ public interface GroupService {
 
     /** Returns the revisions that the readers of this replica still need. */
     HistoryPins getHistoryPins();
+    /** Estimates the heap of the keys, sessions, elections and client table, in constant time. */
+    long getStateBytes();
 }

@@ -10,4 +10,9 @@ package io.viewstamp.statemachine;
  */
 public record HistoryLimits(long oldBytes, long recentBytes, long pinnedBytes) {
     public static final HistoryLimits UNLIMITED = new HistoryLimits(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    public HistoryLimits limitTo(long maxBytes) {
+        return new HistoryLimits(
+                Math.min(oldBytes, maxBytes), Math.min(recentBytes, maxBytes), Math.min(pinnedBytes, maxBytes));
+    }
 }

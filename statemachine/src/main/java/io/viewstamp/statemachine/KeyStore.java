@@ -34,6 +34,7 @@ final class KeyStore {
     /** The stored bytes before the first pending change. */
     private long committedStoredBytes;
 
+    private long heapBytes;
     private int pendingChangeCount;
     private int openSnapshotCount;
 
@@ -75,6 +76,10 @@ final class KeyStore {
 
     long getCommittedStoredBytes() {
         return pendingChangeCount == 0 ? storedBytes : committedStoredBytes;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
     }
 
     void setRevisions(long revision, long compactRevision) {
@@ -144,6 +149,7 @@ final class KeyStore {
     private void updateIndexes(byte @Nullable [] removed, byte @Nullable [] added) {
         if (removed != null) {
             storedBytes -= removed.length;
+            heapBytes -= HeapSizes.estimateRecord(removed);
             long sessionId = Records.getSessionId(removed);
             if (sessionId != 0) {
                 TreeSet<ByteString> keys = sessionKeys.get(sessionId);
@@ -155,6 +161,7 @@ final class KeyStore {
         }
         if (added != null) {
             storedBytes += added.length;
+            heapBytes += HeapSizes.estimateRecord(added);
             long sessionId = Records.getSessionId(added);
             if (sessionId != 0) {
                 sessionKeys

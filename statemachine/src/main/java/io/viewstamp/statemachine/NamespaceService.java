@@ -199,6 +199,11 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public long getStateBytes() {
+        return HeapSizes.estimateState(state);
+    }
+
+    @Override
     public NamespaceInfo getInfo() {
         return state.getInfo();
     }

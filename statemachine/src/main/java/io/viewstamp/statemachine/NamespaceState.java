@@ -195,6 +195,9 @@ final class NamespaceState {
 
     /** Only key changes are rolled back: every other command checks its preconditions before its first change. */
     private Response executeAtomically(long opNumber, LogEntry entry) {
+        if (entry.hasRefusal()) {
+            return Response.newBuilder().setFailure(entry.getRefusal()).build();
+        }
         Command command = entry.getWrite().getCommand();
         if (rollbackResponse != null) {
             return rollBack(rollbackResponse);

@@ -30,6 +30,7 @@ final class Primary {
     private final NamespaceState state;
     private final ApplyQueue applyQueue;
     private final LogWriter log;
+    private final WriteAdmission admission;
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
     private final Compactor compactor;
@@ -60,6 +61,7 @@ final class Primary {
         this.sessionTimers = new SessionTimers(state.sessions, clock, log);
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
+        this.admission = new WriteAdmission(context, state);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.lastProbeMillis = clock.getMillis();
     }
@@ -97,6 +99,7 @@ final class Primary {
                     .setMaxCachedResultBytes(options.maxCachedResultBytes())
                     .setMaxResponseBytes(options.maxResponseBytes()));
         }
+        admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
         submitEntry(entry, request, caller);
         countRevocation(command, 1);
     }
@@ -192,7 +195,9 @@ final class Primary {
             if (request.hasRenewSessions()) {
                 answerRenewal(request, caller, false);
             } else {
-                caller.send(result.toBuilder().setId(request.getId()).build());
+                caller.send(admission.translateResult(request, result).toBuilder()
+                        .setId(request.getId())
+                        .build());
             }
         }
 

@@ -7,6 +7,9 @@ abstract class ResponseStream {
     final Caller caller;
     final long requestId;
 
+    /** The size of the request that opened the stream. */
+    int requestBytes;
+
     /** The caller has not been sent the latest state. */
     boolean isBehind;
 

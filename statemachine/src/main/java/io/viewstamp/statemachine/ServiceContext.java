@@ -2,6 +2,7 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated log and the clock, as a {@link GroupService} uses them. No method calls back synchronously. */
 public interface ServiceContext {
@@ -51,6 +52,24 @@ public interface ServiceContext {
     default HistoryLimits getHistoryLimits() {
         return HistoryLimits.UNLIMITED;
     }
+
+    /**
+     * Names a reachable member that has no memory or disk space for {@code addedBytes} of state, with its use and its
+     * limit, or returns null. Only the primary's decisions may depend on the result, never an execution.
+     *
+     * @param mayUseReserve true for sessions and elections
+     */
+    default @Nullable String findMemberShortage(long addedBytes, boolean mayUseReserve) {
+        return null;
+    }
+
+    /** The same for one more stream on this node. */
+    default @Nullable String findStreamShortage() {
+        return null;
+    }
+
+    /** Reports the open streams, and the total size of the requests that opened them. */
+    default void setStreamUsage(int streamCount, long requestBytes) {}
 
     /** Returns the lowest {@link FeatureLevel} among the nodes of the group's members and learners. */
     default int getSupportedFeatureLevel() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamTable {
     private static final int MAX_STREAM_COUNT = 262_144;
 
+    private final ServiceContext context;
     private final NamespaceState state;
     private final Watches watches;
     private final ElectionStreams electionStreams;
@@ -29,8 +30,10 @@ final class StreamTable {
 
     private final TimeSlicer<ResponseStream> catchUpSlicer;
     private int streamCount;
+    private long requestBytes;
 
     StreamTable(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
+        this.context = context;
         this.state = state;
         this.watches = new Watches(context, options, state, pins);
         this.electionStreams = new ElectionStreams(state);
@@ -53,6 +56,10 @@ final class StreamTable {
             throw new RequestException(
                     FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + MAX_STREAM_COUNT + " streams");
         }
+        String shortage = request.hasWatchGrants() ? null : context.findStreamShortage();
+        if (shortage != null) {
+            throw RequestException.newOverloaded(shortage);
+        }
         ResponseStream stream = switch (request.getBodyCase()) {
             case WATCH -> watches.createWatch(request, caller);
             case OBSERVE_LEADER -> electionStreams.createLeaderStream(request, caller);
@@ -62,6 +69,9 @@ final class StreamTable {
         };
         streamsByCaller.computeIfAbsent(caller, _ -> new LinkedHashMap<>()).put(request.getId(), stream);
         streamCount++;
+        stream.requestBytes = request.getSerializedSize();
+        requestBytes += stream.requestBytes;
+        context.setStreamUsage(streamCount, requestBytes);
         return stream;
     }
 
@@ -94,6 +104,8 @@ final class StreamTable {
             streamsByCaller.remove(stream.caller);
         }
         streamCount--;
+        requestBytes -= stream.requestBytes;
+        context.setStreamUsage(streamCount, requestBytes);
         catchUpQueue.remove(stream);
         stream.stop();
     }

@@ -44,6 +44,9 @@ final class TestGroup implements ServiceContext {
     HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
     long groupId;
     int supportedFeatureLevel = FeatureLevel.CURRENT;
+    boolean isCallerNode = true;
+    long freeBytes = Long.MAX_VALUE;
+    long reserveBytes;
 
     TestGroup(NamespaceOptions options) {
         this.options = options;
@@ -114,6 +117,11 @@ final class TestGroup implements ServiceContext {
     }
 
     @Override
+    public String findMemberShortage(long addedBytes, boolean mayUseReserve) {
+        return addedBytes - (mayUseReserve ? reserveBytes : 0) <= freeBytes ? null : "n2 lacks memory_bytes";
+    }
+
+    @Override
     public Route getRoute() {
         return Route.newBuilder().setGroupId(groupId).setPrimary("successor").build();
     }
@@ -159,7 +167,9 @@ final class TestGroup implements ServiceContext {
 
     /** Hands a request to the primary; neither commits nor confirms. */
     TestCaller send(Request.Builder request) {
-        return send(request, new TestCaller());
+        TestCaller caller = new TestCaller();
+        caller.isNode = isCallerNode;
+        return send(request, caller);
     }
 
     TestCaller send(Request.Builder request, TestCaller caller) {

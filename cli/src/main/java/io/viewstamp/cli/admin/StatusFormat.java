@@ -8,6 +8,7 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.ResourceUsage;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,7 +27,8 @@ final class StatusFormat {
         List<String> sections = new ArrayList<>();
         sections.add(summary + " (reported by " + Text.escapeControls(status.getReportingNode()) + ")");
 
-        Table nodes = new Table("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "PRIMARIES");
+        Table nodes =
+                new Table("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "PRIMARIES", "MEMORY", "DISK", "CONNECTIONS");
         for (NodeStatus node : status.getNodesList()) {
             nodes.addRow(
                     node.getName(),
@@ -34,7 +36,10 @@ final class StatusFormat {
                     node.getZone(),
                     node.getState(),
                     node.getReplicaCount(),
-                    node.getPrimaryCount());
+                    node.getPrimaryCount(),
+                    formatUsage(node, "memory_bytes"),
+                    formatUsage(node, "disk_bytes"),
+                    formatUsage(node, "connections"));
         }
         sections.add(nodes.toString());
 
@@ -48,7 +53,23 @@ final class StatusFormat {
         groups.stream()
                 .filter(group -> !group.getWaitingFor().isEmpty())
                 .forEach(group -> sections.add(formatProblem(group)));
+        groups.stream()
+                .filter(group -> !group.getRepairBlockedBy().isEmpty())
+                .forEach(group -> sections.add(Text.escapeControls(
+                        group.getName() + " cannot replace a member: " + group.getRepairBlockedBy())));
         return String.join("\n\n", sections);
+    }
+
+    /** Returns the used percentage of a budget and its limit, or an empty string if the node did not report it. */
+    private static String formatUsage(NodeStatus node, String resource) {
+        return node.getResourcesList().stream()
+                .filter(usage -> usage.getResource().equals(resource))
+                .map(usage -> Math.round(100.0 * usage.getUsed() / Math.max(1, usage.getLimit())) + "% of "
+                        + (resource.endsWith("_bytes")
+                                ? (usage.getLimit() >> 20) + " MiB"
+                                : String.valueOf(usage.getLimit())))
+                .findFirst()
+                .orElse("");
     }
 
     private static String formatMember(MemberStatus member) {
@@ -89,8 +110,8 @@ final class StatusFormat {
                 .put("balancer_paused", status.getBalancerPaused());
         ArrayNode nodes = result.putArray("nodes");
         for (NodeStatus node : status.getNodesList()) {
-            ArrayNode staleGroupIds = nodes.addObject()
-                    .put("name", node.getName())
+            ObjectNode object = nodes.addObject();
+            ArrayNode staleGroupIds = object.put("name", node.getName())
                     .put("address", node.getAddress())
                     .put("zone", node.getZone())
                     .put("state", node.getState())
@@ -98,6 +119,13 @@ final class StatusFormat {
                     .put("primary_count", node.getPrimaryCount())
                     .putArray("stale_group_ids");
             node.getStaleGroupIdsList().forEach(groupId -> staleGroupIds.add(Long.toUnsignedString(groupId)));
+            ObjectNode resources = object.putObject("resources");
+            for (ResourceUsage usage : node.getResourcesList()) {
+                resources
+                        .putObject(usage.getResource())
+                        .put("used", usage.getUsed())
+                        .put("limit", usage.getLimit());
+            }
         }
         ArrayNode namespaces = result.putArray("namespaces");
         status.getNamespacesList().forEach(group -> putGroup(namespaces.addObject(), group));
@@ -114,6 +142,7 @@ final class StatusFormat {
                 .put("primary", emptyToNull(group.getPrimary()))
                 .put("serving", group.getServing())
                 .put("stored_bytes", group.getStoredBytes())
+                .put("repair_blocked_by", emptyToNull(group.getRepairBlockedBy()))
                 .put("waiting_for", emptyToNull(group.getWaitingFor()))
                 .put("remedy", emptyToNull(group.getRemedy()));
         ArrayNode members = object.putArray("members");

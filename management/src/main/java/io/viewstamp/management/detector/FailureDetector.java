@@ -52,6 +52,7 @@ public final class FailureDetector {
         long requestedNanos;
 
         long nextSendTick;
+        long sentCapacityVersion;
 
         Peer(String name) {
             this.name = name;
@@ -145,6 +146,7 @@ public final class FailureDetector {
     }
 
     public void onHeartbeat(String sender, Heartbeat heartbeat) {
+        host.onCapacityReport(sender, heartbeat.getCapacityReport());
         long nowNanos = host.getNanoTime();
         Peer peer = peers.computeIfAbsent(sender, Peer::new);
         if (peer.promisedNanos == tickNanos) {
@@ -193,7 +195,7 @@ public final class FailureDetector {
             nextTickNanos = nowNanos + tickNanos;
             peers.values().removeIf(peer -> !peer.watched && getRequestedNanos(peer, nowNanos) == 0);
             for (Peer peer : peers.values()) {
-                if (tickCount >= peer.nextSendTick) {
+                if (tickCount >= peer.nextSendTick || peer.sentCapacityVersion != host.getCapacityReportVersion()) {
                     sendHeartbeat(peer);
                 }
             }
@@ -254,7 +256,9 @@ public final class FailureDetector {
                 .setIntervalMillis(toMillis(intervalTicks * tickNanos))
                 .setRequestedIntervalMillis(peer.watched ? toMillis(ownRequestTicks * tickNanos) : 0)
                 .setSyncStallMillis(toMillis(host.getSyncStallNanos()))
+                .setCapacityReport(host.getCapacityReport())
                 .setLoopStallMillis(toMillis(host.getLoopStallNanos()));
+        peer.sentCapacityVersion = host.getCapacityReportVersion();
         messenger.send(peer.name, Envelope.newBuilder().setHeartbeat(heartbeat));
     }
 

@@ -25,6 +25,7 @@ public final class Membership {
     private static final long SUSPICION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long REFUTATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAX_HEALTH_PENALTY = 3;
+    private static final long MIN_CAPACITY_CHANGE_BYTES = 64 * 1024;
 
     private record Failure(long startNanos, boolean dead) {}
 
@@ -65,8 +66,30 @@ public final class Membership {
                 .build();
     }
 
-    public void start() {
+    public void start(long freeBytes) {
+        ownEntry = ownEntry.toBuilder().setFreeBytes(freeBytes).build();
         store.publishEntry(Entry.newBuilder().setMember(ownEntry));
+    }
+
+    /** Gossips this node's free capacity. Unless {@code exact}, a change by less than an eighth is not worth a flood. */
+    public void publishFreeBytes(long freeBytes, boolean exact) {
+        long publishedBytes = ownEntry.getFreeBytes();
+        long toleranceBytes = exact || freeBytes == 0 || publishedBytes == 0
+                ? 0
+                : Math.max(MIN_CAPACITY_CHANGE_BYTES, publishedBytes / 8);
+        if (Math.abs(freeBytes - publishedBytes) > toleranceBytes) {
+            ownEntry = ownEntry.toBuilder()
+                    .setFreeBytes(freeBytes)
+                    .setIncarnation(ownEntry.getIncarnation() + 1)
+                    .build();
+            store.publishEntry(Entry.newBuilder().setMember(ownEntry));
+        }
+    }
+
+    /** A node that publishes no capacity counts as unlimited. */
+    public long getFreeBytes(String node) {
+        MemberEntry entry = entries.get(node);
+        return entry != null && entry.hasFreeBytes() ? entry.getFreeBytes() : Long.MAX_VALUE;
     }
 
     public MemberEntry getOwnEntry() {

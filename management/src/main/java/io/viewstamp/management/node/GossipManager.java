@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class GossipManager implements Manager {
     private final ManagerSettings settings;
     private final ManagerHost host;
+    private final ReplicaController controller;
     private final Messenger messenger;
     private final RecordWriter records;
     private final EntryStore store;
@@ -65,6 +66,7 @@ public final class GossipManager implements Manager {
     public GossipManager(ManagerSettings settings, ManagerHost host, ReplicaController controller) {
         this.settings = settings;
         this.host = host;
+        this.controller = controller;
         startMicros = host.getWallClockMicros();
         messenger = new Messenger(host);
         records = new RecordWriter(host);
@@ -80,7 +82,7 @@ public final class GossipManager implements Manager {
         permitIssuer = new PermitIssuer(host, messenger, controller, cluster);
         coordinator = new MoveCoordinator(host, messenger, controller, cluster, selector);
         supervisor = new ReplicaSupervisor(settings.name(), controller, directory);
-        placementLoop = new PlacementLoop(host, supervisor, coordinator, this::updateWatches);
+        placementLoop = new PlacementLoop(host, supervisor, coordinator, this::onReportsRefreshed);
     }
 
     @Override
@@ -92,7 +94,7 @@ public final class GossipManager implements Manager {
             }
         });
         startedEmpty = getClusterId() == 0;
-        membership.start();
+        membership.start(controller.getFreeBytes());
         prober.start();
         detector.start();
         updateWatches();
@@ -224,7 +226,10 @@ public final class GossipManager implements Manager {
             return List.of();
         }
         return selector.resizeMembers(
-                group.members(), directory.getPrimaryHint(group).node(), replicaCount);
+                group.members(),
+                directory.getPrimaryHint(group).node(),
+                replicaCount,
+                directory.getStoredBytes(groupId));
     }
 
     @Override
@@ -393,6 +398,11 @@ public final class GossipManager implements Manager {
         }
     }
 
+    private void onReportsRefreshed() {
+        updateWatches();
+        membership.publishFreeBytes(controller.getFreeBytes(), false);
+    }
+
     private void updateWatches() {
         detector.setWatches(supervisor.computeWatches(), unreachableNodes::contains);
     }
@@ -418,6 +428,7 @@ public final class GossipManager implements Manager {
                 intents.getNodeIntent(node),
                 load.getReplicaCount(),
                 load.getPrimaryCount(),
-                load.getStoredBytes());
+                load.getStoredBytes(),
+                membership.getFreeBytes(node));
     }
 }

@@ -48,7 +48,9 @@ final class BalancePlanner {
                 if (!backoffs.isAvailable(source)) {
                     continue;
                 }
-                List<Candidate> ranked = selector.rankCandidates(group.getMembers(), group.getMembersExcept(source));
+                // An optional move leaves room for the replica to double.
+                List<Candidate> ranked = selector.rankCandidates(
+                        group.getMembers(), group.getMembersExcept(source), 2 * group.getCopyBytes());
                 int sourceOverlap = cluster.countZoneOverlap(source, group.getMembers());
                 for (Candidate candidate : backoffs.selectAvailable(ranked, 1)) {
                     long gain = cluster.getNodeWeight(source)

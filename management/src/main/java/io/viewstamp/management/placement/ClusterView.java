@@ -41,6 +41,11 @@ public record ClusterView(
         return isActive(node) && isReachable(node);
     }
 
+    /** Uses gossip, which may lag; the node itself decides when it issues the permit. */
+    boolean hasRoom(String node, long replicaBytes) {
+        return membership.getFreeBytes(node) > replicaBytes;
+    }
+
     boolean needsReplacement(String node) {
         long timeoutNanos = settings.replacementTimeout().toNanos();
         return intents.getNodeIntent(node) == NodeIntent.REMOVED

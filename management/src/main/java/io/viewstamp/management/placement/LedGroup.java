@@ -15,6 +15,10 @@ public record LedGroup(GroupDescriptor descriptor, LocalReplica replica) {
         return descriptor.members();
     }
 
+    long getCopyBytes() {
+        return replica.copyBytes();
+    }
+
     List<String> getBackups() {
         return getMembersExcept(replica.primary());
     }

@@ -79,6 +79,7 @@ public final class MoveCoordinator {
     private final RepairPlanner repairPlanner;
     private final BalancePlanner balancePlanner;
     private final Map<Long, Move> moves = new LinkedHashMap<>();
+    private Map<Long, LedGroup> ledGroups = Map.of();
     private long lastGroupSetChangeNanos;
     private long lastActivityNanos;
     private long nextBalanceSearchNanos;
@@ -165,6 +166,7 @@ public final class MoveCoordinator {
     }
 
     private void continueMoves(Map<Long, LedGroup> groups) {
+        ledGroups = groups;
         long nowNanos = host.getNanoTime();
         for (Move move : List.copyOf(moves.values())) {
             lastActivityNanos = nowNanos;
@@ -276,12 +278,14 @@ public final class MoveCoordinator {
 
     private void sendPermitRequests(Move move, List<Claim> claims) {
         move.lastSendNanos = host.getNanoTime();
+        LedGroup group = ledGroups.get(move.step.group().groupId());
         for (Claim claim : claims) {
             PermitRequest.Builder request = PermitRequest.newBuilder()
                     .setMoveId(move.moveId)
                     .setGroup(EntryRules.toEntry(move.step.group()))
                     .setKind(claim.kind())
                     .setLimit(claim.limit())
+                    .setReplicaBytes(group == null ? 0 : group.getCopyBytes())
                     .setRequired(move.step.reason() != Reason.BALANCE);
             messenger.send(claim.node(), Envelope.newBuilder().setPermitRequest(request));
         }

@@ -52,7 +52,10 @@ public final class PermitIssuer {
         boolean renewal = previous != null
                 && previous.holder().equals(sender)
                 && previous.request().getMoveId() == request.getMoveId();
-        boolean granted = group != null && isApplicable(request, group) && (renewal || hasCapacity(request));
+        boolean granted = group != null
+                && isApplicable(request, group)
+                && (renewal || hasCapacity(request))
+                && tryReserveRoom(request);
         if (group != null && granted) {
             permits.put(groupId, new Permit(sender, request, host.getNanoTime() + LEASE_NANOS));
             if (request.getKind() == PermitKind.ACCEPT_REPLICA) {
@@ -86,6 +89,16 @@ public final class PermitIssuer {
                     case ACCEPT_PRIMARY -> available && isMember;
                     case PERMIT_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
                 };
+    }
+
+    /** Planners choose by gossip, so several may count on the same free bytes. */
+    private boolean tryReserveRoom(PermitRequest request) {
+        if (request.getKind() != PermitKind.ACCEPT_REPLICA
+                || controller.tryReserveReplica(request.getGroup().getGroupId(), request.getReplicaBytes())) {
+            return true;
+        }
+        cluster.membership().publishFreeBytes(controller.getFreeBytes(), true);
+        return false;
     }
 
     private boolean hasCapacity(PermitRequest request) {

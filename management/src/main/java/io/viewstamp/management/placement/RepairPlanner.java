@@ -81,7 +81,11 @@ final class RepairPlanner {
 
     private @Nullable Step planTargetStep(LedGroup group, List<String> target) {
         List<String> members = group.getMembers();
-        List<String> missing = filterNodes(target, node -> !members.contains(node) && cluster.isReachable(node));
+        List<String> missing = filterNodes(
+                target,
+                node -> !members.contains(node)
+                        && cluster.isReachable(node)
+                        && cluster.hasRoom(node, group.getCopyBytes()));
         List<String> surplus = new ArrayList<>(filterNodes(group.getBackups(), node -> !target.contains(node)));
         surplus.sort(Comparator.comparing(node -> group.isHealthy(node, cluster)));
         int sizeChange = 2 * Integer.signum(target.size() - members.size());
@@ -118,7 +122,7 @@ final class RepairPlanner {
         if (group.risksFaultTolerance(remaining)) {
             return null;
         }
-        List<Candidate> ranked = selector.rankCandidates(group.getMembers(), remaining);
+        List<Candidate> ranked = selector.rankCandidates(group.getMembers(), remaining, group.getCopyBytes());
         List<Candidate> available = backoffs.selectAvailable(ranked, 0);
         if (available.isEmpty()) {
             return null;

@@ -1,15 +1,30 @@
 package io.viewstamp.server.budget;
 
 import io.viewstamp.protocol.ResourceBudget;
+import java.util.function.Supplier;
 
 /** The budgets of one node, which outlive a reopening of its storage. Thread-safe. */
 public final class NodeBudget {
+    /** The heap of an idle connection. */
+    static final int CONNECTION_BYTES = 4096;
+
     private final ResourceLimits limits;
     private final ResourceBudget buffers;
     private final ResourceBudget sendBuffers;
     private final ResourceBudget connections;
 
+    private final Supplier<DiskSpace> diskProbe;
+    private volatile long historyLimitBytes;
+
+    /** Creates budgets without a limit of the disk. */
     public NodeBudget(String nodeName, ResourceLimits limits) {
+        this(nodeName, limits, () -> DiskSpace.UNLIMITED);
+    }
+
+    /** Creates budgets whose disk is measured by {@code diskProbe}, which may block. */
+    public NodeBudget(String nodeName, ResourceLimits limits, Supplier<DiskSpace> diskProbe) {
+        this.diskProbe = diskProbe;
+        historyLimitBytes = new MemoryPlan(limits.heapBytes(), ReplicaUsage.NONE).getHistoryLimitBytes();
         this.limits = limits;
         buffers = new ResourceBudget("buffer_bytes", nodeName, limits.bufferBytes());
         sendBuffers = new ResourceBudget("send_buffer_bytes", nodeName, limits.sendBufferBytes());
@@ -33,6 +48,26 @@ public final class NodeBudget {
 
     /** Returns the heap that the history of all groups may use at present. */
     public long getHistoryLimitBytes() {
-        return limits.heapBytes() / 4;
+        return historyLimitBytes;
+    }
+
+    /** Blocks. */
+    public DiskSpace measureDisk() {
+        return diskProbe.get();
+    }
+
+    ResourceLimits getLimits() {
+        return limits;
+    }
+
+    /** A full node keeps an eighth of its connections, because clients must connect to delete keys. */
+    void applyPlan(MemoryPlan plan) {
+        historyLimitBytes = plan.getHistoryLimitBytes();
+        buffers.setLimit(Math.clamp(plan.getSpareBytes(), Math.ceilDiv(limits.bufferBytes(), 2), limits.bufferBytes()));
+        long addedConnectionCount = plan.getFreeClientBytes() / CONNECTION_BYTES;
+        connections.setLimit(Math.clamp(
+                connections.getUsed() + addedConnectionCount,
+                Math.ceilDiv(limits.connectionCount(), 8),
+                limits.connectionCount()));
     }
 }

@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
  * What one node may use.
  *
  * @param heapBytes the heap beyond that of an empty node
- * @param bufferBytes the heap for the requests and responses of clients
+ * @param bufferBytes the heap for the requests and responses of clients; a full node has half as much
  * @param sendBufferBytes the direct memory for responses that the kernel has not accepted yet
  * @param connectionCount client connections of all APIs
  */
@@ -42,7 +42,7 @@ public record ResourceLimits(long heapBytes, long bufferBytes, long sendBufferBy
         long clientDescriptorCount = descriptorCount - Math.min(RESERVED_DESCRIPTOR_COUNT, descriptorCount / 4);
         return new ResourceLimits(
                 heapBytes - Math.min(EMPTY_NODE_HEAP_BYTES, heapBytes / 2),
-                heapBytes / 16,
+                heapBytes / 8,
                 Math.min(heapBytes / 16, directBytes / 4),
                 Math.clamp(
                         Math.min(clientDescriptorCount, heapBytes / MIN_HEAP_BYTES_PER_CONNECTION),

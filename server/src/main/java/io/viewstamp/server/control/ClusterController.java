@@ -1,5 +1,6 @@
 package io.viewstamp.server.control;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Manager;
 import io.viewstamp.management.ManagerHost;
@@ -176,6 +177,21 @@ public final class ClusterController implements ControlPlane {
         @Override
         public long getLoopStallNanos() {
             return dataPlane.getLoopStallNanos();
+        }
+
+        @Override
+        public ByteString getCapacityReport() {
+            return dataPlane.getLedger().getReport().toByteString();
+        }
+
+        @Override
+        public long getCapacityReportVersion() {
+            return dataPlane.getLedger().getReportVersion();
+        }
+
+        @Override
+        public void onCapacityReport(String node, ByteString report) {
+            dataPlane.getLedger().getMember(node).decodeReport(report);
         }
 
         @Override

@@ -55,7 +55,8 @@ final class ClusterSurvey {
         CompletableFuture<List<HostedReplica>> reports = new CompletableFuture<>();
         context.dataPlane().collectReports(reports::complete);
         return reports.thenApply(replicas -> {
-            SurveyReply.Builder reply = SurveyReply.newBuilder();
+            SurveyReply.Builder reply = SurveyReply.newBuilder()
+                    .addAllResources(context.dataPlane().getLedger().describeResources());
             Set<Long> groupIds = new HashSet<>(request.getGroupIdsList());
             for (HostedReplica replica : replicas) {
                 if (groupIds.isEmpty() || groupIds.contains(replica.groupId())) {
@@ -93,6 +94,7 @@ final class ClusterSurvey {
                 .addAllDeclaredLost(report.declaredLost())
                 .addAllCaughtUpBackups(report.caughtUpBackups())
                 .setLoading(replica.loading())
+                .setCopyBytes(replica.copyBytes())
                 .setInfo(replica.info())
                 .build();
     }

@@ -1,12 +1,15 @@
 package io.viewstamp.server.control;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.control.ControlProto.ReplicaState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,8 @@ final class GroupHealth {
         NamespaceStatus.Builder status = describeReplicas("unreachable");
         if (status.getPrimary().isEmpty()) {
             explainOutage(status);
+        } else {
+            explainBlockedRepair(status);
         }
         return status.build();
     }
@@ -98,6 +103,24 @@ final class GroupHealth {
                 .setCommitNumber(replica.getCommitNumber())
                 .setEpoch(replica.getEpoch())
                 .setView(replica.getView());
+    }
+
+    private void explainBlockedRepair(NamespaceStatus.Builder status) {
+        boolean needsReplacement = members.stream()
+                .map(context.manager()::findMember)
+                .anyMatch(node ->
+                        node != null && (node.state() == Member.State.DEAD || node.intent() != NodeIntent.ACTIVE));
+        if (!needsReplacement
+                || replicas.values().stream().anyMatch(replica -> replica.getStatus() == ReplicaState.Status.LEARNER)) {
+            return;
+        }
+        long replicaBytes =
+                Objects.requireNonNull(replicas.get(status.getPrimary())).getCopyBytes();
+        List<Member> candidates = Capacities.listCandidates(context, members);
+        if (!candidates.isEmpty()
+                && Capacities.selectFullNodes(candidates, replicaBytes).equals(candidates)) {
+            status.setRepairBlockedBy(Capacities.describeShortage(candidates, replicaBytes));
+        }
     }
 
     private void explainOutage(NamespaceStatus.Builder status) {

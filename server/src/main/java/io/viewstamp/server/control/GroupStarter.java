@@ -33,6 +33,7 @@ final class GroupStarter {
     List<String> chooseMembers(String namespace, int replicaCount) {
         List<String> members = context.manager().chooseMembers(namespace, replicaCount);
         if (members.size() < replicaCount) {
+            Capacities.requireCandidates(context, List.of(), replicaCount, 0);
             throw explainNodeShortage(replicaCount);
         }
         return members;

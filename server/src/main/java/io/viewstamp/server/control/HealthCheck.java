@@ -73,7 +73,14 @@ final class HealthCheck {
         List<String> nodeStates = manager.getMembers().stream()
                 .map(new StatusReporter(context)::describeState)
                 .toList();
-        return new NodeHealth(problems, replicas, nodeStates, notServingCount, degradedCount, noMajorityCount);
+        return new NodeHealth(
+                problems,
+                replicas,
+                nodeStates,
+                notServingCount,
+                degradedCount,
+                noMajorityCount,
+                context.dataPlane().getLedger().describeResources());
     }
 
     private @Nullable String findProblem(@Nullable ReplicaState local, @Nullable ReplicaState primary) {

@@ -33,6 +33,11 @@ final class PlacementCommands {
                     : context.manager().chooseResizedMembers(group.groupId(), replicaCount);
         }
         if (target.size() != replicaCount) {
+            Capacities.requireCandidates(
+                    context,
+                    group.members(),
+                    replicaCount - group.members().size(),
+                    context.manager().getStoredBytes(group.groupId()));
             throw starter.explainNodeShortage(replicaCount);
         }
         // Balancing may swap a member as soon as the size is reached.
@@ -41,7 +46,15 @@ final class PlacementCommands {
 
     CompletableFuture<Empty> move(GroupDescriptor group, List<String> nodes, long deadlineNanos) {
         Arguments.checkMembers(context, nodes);
-        nodes.stream().filter(node -> !group.members().contains(node)).forEach(this::checkReachable);
+        List<String> added =
+                nodes.stream().filter(node -> !group.members().contains(node)).toList();
+        added.forEach(this::checkReachable);
+        // A repeated request must not count the room that its own move has reserved.
+        if (!context.manager().getTargetMembers(group.groupId()).equals(nodes)) {
+            Capacities.requireRoom(
+                    added.stream().map(context::requireMember).toList(),
+                    context.manager().getStoredBytes(group.groupId()));
+        }
         return reconfigure(
                 group, nodes, members -> members.size() == nodes.size() && members.containsAll(nodes), deadlineNanos);
     }

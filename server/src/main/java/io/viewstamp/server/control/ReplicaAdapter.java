@@ -47,7 +47,8 @@ final class ReplicaAdapter implements ReplicaController {
                 report.primary(),
                 report.serving(),
                 report.caughtUpBackups(),
-                replica.info().getStoredBytes());
+                replica.info().getStoredBytes(),
+                replica.copyBytes());
     }
 
     @Override
@@ -63,6 +64,16 @@ final class ReplicaAdapter implements ReplicaController {
                 throw new IllegalArgumentException("mode=STARTUP for groupId=" + descriptor.groupId()
                         + " needs a creation request, not a descriptor");
         }
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return dataPlane.getLedger().getFreeReplicaBytes();
+    }
+
+    @Override
+    public boolean tryReserveReplica(long groupId, long replicaBytes) {
+        return dataPlane.getLedger().tryReserveReplica(groupId, replicaBytes, dataPlane.getNanoTime());
     }
 
     @Override

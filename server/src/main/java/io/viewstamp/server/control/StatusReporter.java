@@ -11,6 +11,7 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.server.control.ControlProto.ReplicaState;
 import io.viewstamp.server.control.ControlProto.Survey;
+import io.viewstamp.server.control.ControlProto.SurveyReply;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -102,6 +103,9 @@ final class StatusReporter {
                 .setZone(member.zone())
                 .addAllEtcdAddresses(member.serviceAddresses())
                 .setState(describeState(member))
+                .addAllResources(survey.getReplies()
+                        .getOrDefault(member.name(), SurveyReply.getDefaultInstance())
+                        .getResourcesList())
                 .setReplicaCount(member.replicaCount())
                 .setPrimaryCount(member.primaryCount());
         for (ReplicaState replica : survey.getRunningReplicas(member.name())) {

@@ -2,11 +2,13 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Replica;
+import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.storage.CheckpointReader;
 import io.viewstamp.storage.CheckpointReceiver;
 import io.viewstamp.storage.GroupStorage;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class GroupCheckpoints implements Checkpoints {
     private final ReplicaLoop replicaLoop;
     private final GroupStorage storage;
     private final GroupLog log;
+    private final MemoryLedger ledger;
     private boolean writing;
     private boolean immediateLoadingRequired;
     private long measuredOpNumber;
@@ -41,6 +44,7 @@ final class GroupCheckpoints implements Checkpoints {
         this.replicaLoop = replicaLoop;
         this.storage = storage;
         this.log = log;
+        this.ledger = replicaLoop.getContext().ledger();
         this.thresholdFactor = drawThresholdFactor(replicaLoop);
     }
 
@@ -59,7 +63,7 @@ final class GroupCheckpoints implements Checkpoints {
             // A rewrite copies the log again in every cycle of the WAL, so a checkpoint is due earlier.
             thresholdBytes = Math.max(minLogBytes / 8, Math.min(getCheckpointBytes() / 2, MAX_REWRITE_BYTES));
         }
-        boolean due = replica.getLogBytesSinceCheckpoint() >= thresholdBytes
+        boolean due = (replica.getLogBytesSinceCheckpoint() >= thresholdBytes || freesMemory(replica, minLogBytes))
                 && replica.getCommitNumber() > log.getCheckpointOpNumber();
         awaitedService = due ? service : null;
         if (due) {
@@ -75,7 +79,21 @@ final class GroupCheckpoints implements Checkpoints {
         }
     }
 
-    private long getCheckpointBytes() {
+    /** Returns true if most of the last checkpoint has been deleted, or if the node needs the memory of this log. */
+    private boolean freesMemory(Replica replica, long minLogBytes) {
+        long obsoleteBytes =
+                Math.max(0, checkpointBytes - group.getBudget().getUsage().getSnapshotBytes());
+        return obsoleteBytes > Math.max(minLogBytes, checkpointBytes / 2)
+                || obsoleteBytes + replica.getLogBytesSinceCheckpoint()
+                        >= ledger.getLogLimits().checkpointBytes();
+    }
+
+    /** Returns the last result of {@link #getCheckpointBytes}. */
+    long getMeasuredBytes() {
+        return checkpointBytes;
+    }
+
+    long getCheckpointBytes() {
         if (measuredOpNumber != log.getCheckpointOpNumber()) {
             measuredOpNumber = log.getCheckpointOpNumber();
             checkpointBytes = 0;
@@ -150,6 +168,19 @@ final class GroupCheckpoints implements Checkpoints {
         immediateLoadingRequired = true;
     }
 
+    /** Drops the state that a download will replace, unless the node has memory for both. Its checkpoint and log stay. */
+    private @Nullable StateLoader unloadUnlessBothFit() {
+        HostedState state = group.getState();
+        if (state.isServing()
+                || ledger.canDuplicate(group.getBudget().getUsage().getSnapshotBytes())) {
+            return null;
+        }
+        state.deferLoading(log.getCheckpointOpNumber(), false);
+        StateLoader loader = Objects.requireNonNull(state.getLoader());
+        loader.setPostponed(true);
+        return loader;
+    }
+
     /** Only a replica that has lost its state installs a checkpoint undecoded; an invalid one then replaces nothing. */
     @Override
     public Receiver openReceiver(long opNumber, long sizeBytes) {
@@ -163,12 +194,15 @@ final class GroupCheckpoints implements Checkpoints {
         });
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
         long startNanos = group.getNanoTime();
+        StateLoader postponedLoader = unloadUnlessBothFit();
         replicaLoop.getDownloads().addDownload(sizeBytes, group::isRecovering, startNanos);
         return new Receiver() {
             private boolean closed;
 
             @Override
             public void write(byte[] chunk, Runnable onWritten) {
+                // Renews the reservation that admitted the offer.
+                var _ = ledger.tryReserveCheckpoint(group.getGroupId(), sizeBytes, group.getNanoTime());
                 receiver.write(chunk, () -> reportWritten(onWritten));
             }
 
@@ -200,6 +234,9 @@ final class GroupCheckpoints implements Checkpoints {
             public void close() {
                 closed = true;
                 receiver.close();
+                if (postponedLoader != null) {
+                    postponedLoader.setPostponed(false);
+                }
             }
         };
     }

@@ -45,6 +45,7 @@ final class HostedGroup implements ReplicaHost {
     private final HostingContext context;
     private final GroupStorage storage;
     private final GroupLog log;
+    private final GroupBudget budget;
     private final GroupCheckpoints checkpoints;
     private final HostedState state;
     private final GroupRequests requests;
@@ -72,6 +73,7 @@ final class HostedGroup implements ReplicaHost {
         this.context = replicaLoop.getContext();
         this.storage = context.storage().openGroup(groupId, loop);
         this.log = new GroupLog(storage, replicaLoop.getDurability(), this::onDurable);
+        this.budget = new GroupBudget(groupId, this, context.ledger());
         this.checkpoints = new GroupCheckpoints(this, replicaLoop, storage, log);
         this.state = new HostedState(this, replicaLoop, storage);
         this.requests = new GroupRequests(this, replicaLoop);
@@ -104,6 +106,10 @@ final class HostedGroup implements ReplicaHost {
         return peerLevels;
     }
 
+    GroupBudget getBudget() {
+        return budget;
+    }
+
     GroupLog getLog() {
         return log;
     }
@@ -132,6 +138,7 @@ final class HostedGroup implements ReplicaHost {
             replica = factory.apply(this);
             notifiedSequence = 0;
             onStatusChanged();
+            updateBudget(getReplica());
         } catch (RuntimeException | Error e) {
             fail(e);
         }
@@ -152,6 +159,7 @@ final class HostedGroup implements ReplicaHost {
         closeReplica();
         requests.abortAll("group " + groupId + " is deleted");
         checkpoints.releaseSlot();
+        budget.close();
         storage.delete();
     }
 
@@ -281,6 +289,9 @@ final class HostedGroup implements ReplicaHost {
         if (!peerLevels.admitMessage(sender, state.getFeatureLevel())) {
             return;
         }
+        if (!budget.admitMessage(envelope.message())) {
+            return;
+        }
         contacts.add(sender);
         callReplica(running -> running.onMessage(sender, envelope));
         resumeParkedRequests();
@@ -312,6 +323,7 @@ final class HostedGroup implements ReplicaHost {
         peerLevels.tick();
         callReplica(running -> {
             running.tick();
+            updateBudget(running);
             if (state.isLoading()) {
                 return;
             }
@@ -322,6 +334,13 @@ final class HostedGroup implements ReplicaHost {
             replicaLoop.getHistoryBudget().addGroup(state.getService().getHistoryBytes());
         });
         resumeParkedRequests();
+    }
+
+    private void updateBudget(Replica running) {
+        budget.tick(
+                running,
+                checkpoints.getCheckpointBytes(),
+                report == null || report.status() != ReplicaStatus.NORMAL ? "" : report.primary());
     }
 
     /** Keeps the connections between all members open, so that a view change does not begin with a handshake. */
@@ -378,7 +397,8 @@ final class HostedGroup implements ReplicaHost {
                 report = copyWithoutServing(report, report.status());
             }
         });
-        return report == null ? null : new HostedReplica(groupId, report, state.isLoading(), info[0]);
+        long copyBytes = Math.max(budget.getUsage().getSnapshotBytes(), checkpoints.getMeasuredBytes());
+        return report == null ? null : new HostedReplica(groupId, report, state.isLoading(), info[0], copyBytes);
     }
 
     boolean isServing() {
@@ -386,7 +406,10 @@ final class HostedGroup implements ReplicaHost {
     }
 
     boolean isAcceptingWrites() {
-        return replica != null && replica.isAcceptingCommands() && !replicaLoop.isStorageBacklogged();
+        return replica != null
+                && replica.isAcceptingCommands()
+                && !replicaLoop.isStorageBacklogged()
+                && !budget.isThrottled();
     }
 
     /** Returns true while this member expects to learn of a new primary, which may be itself. */
@@ -442,6 +465,16 @@ final class HostedGroup implements ReplicaHost {
     }
 
     @Override
+    public long getMaxRetainedLogBytes() {
+        return context.ledger().getLogLimits().retainedBytes();
+    }
+
+    @Override
+    public long getMaxDownloadWindowBytes(String source) {
+        return budget.getDownloadWindowBytes(source);
+    }
+
+    @Override
     public void requestFlush() {
         if (!flushDeferred) {
             flushDeferred = true;
@@ -452,6 +485,7 @@ final class HostedGroup implements ReplicaHost {
     @Override
     public void execute(long opNumber, byte[] command) {
         context.observer().onCommandExecuted(groupId, opNumber, command);
+        budget.onCommandExecuted(command);
         state.executeCommand(opNumber, command);
     }
 

@@ -71,6 +71,7 @@ final class HostedState implements ServiceContext {
             throw new IllegalStateException(
                     "the state of group " + group.getGroupId() + " is replaced while it is serving");
         }
+        setStreamUsage(0, 0);
         service = newService;
         loader = newLoader;
     }
@@ -133,13 +134,32 @@ final class HostedState implements ServiceContext {
     }
 
     @Override
+    public @Nullable String findMemberShortage(long addedBytes, boolean mayUseReserve) {
+        return group.getBudget().findMemberShortage(addedBytes, mayUseReserve);
+    }
+
+    @Override
+    public @Nullable String findStreamShortage() {
+        return replicaLoop.getContext().ledger().findStreamShortage();
+    }
+
+    @Override
+    public void setStreamUsage(int streamCount, long requestBytes) {
+        group.getBudget().setStreamUsage(streamCount, requestBytes);
+    }
+
+    @Override
     public Route getRoute() {
         return group.getRoute();
     }
 
     @Override
     public long submit(byte[] command) {
-        return group.getReplica().submit(command);
+        long opNumber = group.getReplica().submit(command);
+        if (opNumber != REJECTED) {
+            group.getBudget().onCommandSubmitted(command);
+        }
+        return opNumber;
     }
 
     @Override
@@ -178,7 +198,10 @@ final class HostedState implements ServiceContext {
 
     @Override
     public HistoryLimits getHistoryLimits() {
-        return replicaLoop.getHistoryBudget().getLimits();
+        return replicaLoop
+                .getHistoryBudget()
+                .getLimits()
+                .limitTo(group.getBudget().getHistoryLimitBytes());
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.NodeObserver;
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.storage.Storage;
@@ -19,6 +20,7 @@ record HostingContext(
         String nodeName,
         NodeOptions options,
         NodeBudget budget,
+        MemoryLedger ledger,
         NodeObserver observer,
         Transport transport,
         Storage storage,

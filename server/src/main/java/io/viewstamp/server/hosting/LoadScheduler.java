@@ -24,7 +24,7 @@ final class LoadScheduler {
             StateLoader loader = group.getState().getLoader();
             if (loader != null && loader.isStarted()) {
                 startedCount++;
-            } else if (loader != null && loader.getAgeNanos() > oldestAgeNanos) {
+            } else if (loader != null && !loader.isPostponed() && loader.getAgeNanos() > oldestAgeNanos) {
                 oldest = group;
                 oldestAgeNanos = loader.getAgeNanos();
             }

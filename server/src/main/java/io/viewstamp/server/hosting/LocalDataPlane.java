@@ -7,6 +7,7 @@ import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.DataPlane;
+import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
@@ -100,6 +101,7 @@ final class LocalDataPlane implements DataPlane {
         if (!(reachable ? unreachableNodes.remove(node) : unreachableNodes.add(node))) {
             return;
         }
+        context.ledger().getMember(node).setReachable(reachable);
         if (reachable) {
             transport.retryConnections(node);
         }
@@ -116,6 +118,11 @@ final class LocalDataPlane implements DataPlane {
     @Override
     public long getLoopStallNanos() {
         return replicaLoops.stream().mapToLong(ReplicaLoop::getStallNanos).max().orElseThrow();
+    }
+
+    @Override
+    public MemoryLedger getLedger() {
+        return context.ledger();
     }
 
     @Override

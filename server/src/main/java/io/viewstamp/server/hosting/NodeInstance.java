@@ -8,6 +8,7 @@ import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeObserver;
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeInstance {
     private static final int MAX_FORWARDED_MESSAGE_COUNT = 65_536;
+    private static final long DISK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Supervisor supervisor;
     private final Transport transport;
@@ -77,6 +80,7 @@ public final class NodeInstance {
                 identity.name(),
                 options,
                 budget,
+                new MemoryLedger(identity.name(), budget),
                 observer,
                 transport,
                 storage,
@@ -115,11 +119,13 @@ public final class NodeInstance {
             ReplicaLoop owner = getOwner(stored.groupId());
             owner.getLoop().execute(() -> restartGroup(owner, stored));
         }
+        measureDisk();
         Map<String, byte[]> nodeRecords = opened.nodeRecords();
         // Each loop reports after it has restarted its groups.
         transport
                 .getControlLoop()
                 .execute(() -> dataPlane.collectReports(replicas -> {
+                    updateLedger();
                     controlPlane = controlPlaneFactory.apply(dataPlane);
                     controlPlane.start(nodeRecords, replicas);
                     callsBeforeStart.forEach(this::callControlPlane);
@@ -136,6 +142,20 @@ public final class NodeInstance {
                         stored.checkpointOpNumber(),
                         stored.entries(),
                         stored.commitNumber()));
+    }
+
+    private void updateLedger() {
+        Loop loop = transport.getControlLoop();
+        context.ledger().update(loop.getNanoTime());
+        loop.schedule(MemoryLedger.UPDATE_INTERVAL_NANOS, this::updateLedger);
+    }
+
+    private void measureDisk() {
+        Loop loop = transport.getControlLoop();
+        context.blockingExecutor().execute(() -> {
+            context.ledger().setDiskSpace(context.budget().measureDisk());
+            loop.execute(() -> loop.schedule(DISK_INTERVAL_NANOS, this::measureDisk));
+        });
     }
 
     private void listen() {

@@ -29,6 +29,7 @@ final class StateLoader {
     private long executedOpNumber;
     private boolean started;
     private byte @Nullable [] suspendedCommand;
+    private boolean postponed;
 
     /** What was committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
     private long committedBytes;
@@ -46,6 +47,15 @@ final class StateLoader {
 
     boolean isStarted() {
         return started;
+    }
+
+    boolean isPostponed() {
+        return postponed;
+    }
+
+    /** A postponed loader starts only on a primary. */
+    void setPostponed(boolean postponed) {
+        this.postponed = postponed;
     }
 
     long getAgeNanos() {

@@ -7,6 +7,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.NodeIdentity;
+import io.viewstamp.server.budget.MemoryLedger;
+import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.server.control.ControlProto.Ballot;
 import io.viewstamp.server.control.ControlProto.Call;
 import io.viewstamp.server.control.ControlProto.CatalogDecision;
@@ -136,6 +139,9 @@ class ClusterControllerTest {
         DataPlane dataPlane = (DataPlane) Proxy.newProxyInstance(
                 DataPlane.class.getClassLoader(), new Class<?>[] {DataPlane.class}, (_, method, arguments) -> {
                     recordCall(method.getName(), arguments);
+                    if (method.getReturnType() == MemoryLedger.class) {
+                        return new MemoryLedger("n1", new NodeBudget("n1", ResourceLimits.UNLIMITED));
+                    }
                     if (method.getReturnType() == RandomGenerator.class) {
                         return random;
                     }

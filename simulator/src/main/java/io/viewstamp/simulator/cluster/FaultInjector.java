@@ -67,6 +67,9 @@ public final class FaultInjector {
         DISK_WIPE,
         DISK_ROLLBACK,
         DISK_CORRUPTION,
+        LOW_DISK_SPACE,
+        SMALL_HEAP,
+        EXHAUSTED_CLIENT_BUDGET,
         ISOLATION,
         PARTITION,
         ONE_WAY_PARTITION,
@@ -302,6 +305,9 @@ public final class FaultInjector {
                 scheduler.schedule(durationNanos, () -> disk.setFull(false));
             }
             case DISK_ERROR -> disk.scheduleFailure(random.nextInt(20));
+            case LOW_DISK_SPACE -> machine.reduceDiskSpace(durationNanos);
+            case SMALL_HEAP -> machine.reduceHeap(durationNanos);
+            case EXHAUSTED_CLIENT_BUDGET -> machine.exhaustClientBudget(durationNanos);
             case DISK_WIPE -> disk.wipe();
             case DISK_ROLLBACK -> disk.restoreBackup(Objects.requireNonNull(backupsByNode.get(machine.getName())));
             case DISK_CORRUPTION -> corruptFile(disk);

@@ -1,8 +1,10 @@
 package io.viewstamp.simulator.cluster;
 
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.server.Node;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.disk.SimulatedDisk;
@@ -11,6 +13,7 @@ import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
 import io.viewstamp.storage.StorageOptions;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, which runs at most one node process at a time. */
 final class Machine {
+    private static final long HEAP_BYTES = 1L << 30;
+    private static final long BUFFER_BYTES = 1L << 24;
+    private static final int CONNECTION_COUNT = 1024;
+    private static final long DISK_BYTES = 1L << 34;
+
     private final Cluster cluster;
     private final Scheduler scheduler;
     private final NodeIdentity identity;
@@ -27,6 +35,8 @@ final class Machine {
     private final SimulatedDisk disk;
     private @Nullable Instance instance;
     private boolean exitAllowed;
+    private long heapBytes = HEAP_BYTES;
+    private long lowDiskEndNanos;
 
     private record Instance(SimulatedProcess process, SimulatedNodeRuntime runtime, Node node) {}
 
@@ -73,7 +83,10 @@ final class Machine {
                 new StorageOptions(getName(), false, blockSizeBytes, segmentSizeBytes, random.nextInt(2, 6)),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
-                new NodeBudget(getName(), ResourceLimits.UNLIMITED),
+                new NodeBudget(
+                        getName(),
+                        new ResourceLimits(heapBytes, BUFFER_BYTES, BUFFER_BYTES, CONNECTION_COUNT),
+                        this::measureDisk),
                 cluster.getMonitor().createObserver(process));
         instance = new Instance(process, runtime, node);
         if (exitAllowed) {
@@ -85,6 +98,37 @@ final class Machine {
                 stop(false, Scheduler.SECOND);
             }
         });
+    }
+
+    private DiskSpace measureDisk() {
+        return new DiskSpace(DISK_BYTES, scheduler.getNowNanos() < lowDiskEndNanos ? 1 << 20 : DISK_BYTES);
+    }
+
+    /** Leaves less free space than the node's budget needs, but enough for its writes. */
+    void reduceDiskSpace(long durationNanos) {
+        lowDiskEndNanos = Math.max(lowDiskEndNanos, scheduler.getNowNanos() + durationNanos);
+    }
+
+    /** Restarts the node with a heap that its replicas nearly or more than fill, and later with its usual heap. */
+    void reduceHeap(long durationNanos) {
+        heapBytes = Randomness.drawLogUniform(random, 8 << 10, 256 << 10);
+        stop(false, 0);
+        scheduler.schedule(durationNanos, () -> {
+            heapBytes = HEAP_BYTES;
+            if (isRunning()) {
+                stop(false, 0);
+            }
+        });
+    }
+
+    /** Occupies one of the budgets for clients, as other clients would. */
+    void exhaustClientBudget(long durationNanos) {
+        NodeBudget budgets = Objects.requireNonNull(instance).node.getBudget();
+        ResourceBudget budget = Randomness.drawElement(
+                random, List.of(budgets.getBuffers(), budgets.getSendBuffers(), budgets.getConnections()));
+        long amount = 2 * budget.getLimit();
+        budget.acquire(amount);
+        scheduler.schedule(durationNanos, () -> budget.release(amount));
     }
 
     /** From now on the node may exit as superseded, and its supervisor then starts it again. */

@@ -7,6 +7,7 @@ import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.disk.SimulatedDisk;
@@ -38,6 +39,7 @@ public final class ScriptedNode {
     private int replicaLoopCount = 1;
     private ResourceLimits limits = new ResourceLimits(1L << 40, 1L << 40, 1L << 40, 16_384);
     private NodeBudget budget;
+    private DiskSpace diskSpace = DiskSpace.UNLIMITED;
     private int overloadedCount;
     private boolean checkpointDamaged;
 
@@ -86,7 +88,7 @@ public final class ScriptedNode {
                 }
             }
         };
-        budget = new NodeBudget(identity.name(), limits);
+        budget = new NodeBudget(identity.name(), limits, () -> diskSpace);
         Node node = new Node(
                 identity,
                 cluster.nodeOptions,
@@ -127,6 +129,11 @@ public final class ScriptedNode {
     /** Takes effect at the next start. */
     public void setLimits(ResourceLimits limits) {
         this.limits = limits;
+    }
+
+    /** Sets what the node measures; its writes are not affected. */
+    public void setDiskSpace(DiskSpace diskSpace) {
+        this.diskSpace = diskSpace;
     }
 
     public NodeBudget getBudget() {

@@ -1,0 +1,28 @@
+package io.viewstamp.server.budget;
+
+import java.io.File;
+import java.nio.file.Path;
+
+/** The file system of a data directory at one moment. */
+public record DiskSpace(long totalBytes, long freeBytes) {
+    public static final DiskSpace UNLIMITED = new DiskSpace(1L << 50, 1L << 50);
+
+    /** Covers the WAL's retained and spare segments. */
+    private static final long MIN_FREE_BYTES = 128L << 20;
+
+    /** Blocks. A file system that reports no size counts as unlimited. */
+    public static DiskSpace measureDirectory(Path directory) {
+        File file = directory.toFile();
+        long totalBytes = file.getTotalSpace();
+        return totalBytes == 0 ? UNLIMITED : new DiskSpace(totalBytes, file.getUsableSpace());
+    }
+
+    long getUsedBytes() {
+        return totalBytes - freeBytes;
+    }
+
+    /** Keeps space for a second copy of {@code dataBytes}, which checkpoints and a restart write before they delete. */
+    long getLimitBytes(long dataBytes) {
+        return Math.max(0, totalBytes - Math.min(MIN_FREE_BYTES, totalBytes / 8) - dataBytes);
+    }
+}

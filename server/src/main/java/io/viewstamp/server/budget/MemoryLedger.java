@@ -1,0 +1,264 @@
+package io.viewstamp.server.budget;
+
+import io.viewstamp.collections.ChunkPool;
+import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.protocol.ResourceUsage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums the usage of a node's replicas, derives the limits that follow from it, and keeps the reports of the other
+ * members. It belongs to one run of the node. Thread-safe.
+ */
+public final class MemoryLedger {
+    public static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final String MEMORY = "memory_bytes";
+    private static final String DISK = "disk_bytes";
+    private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Placement leaves this fraction of the memory limit free, so that a repair does not end a node's writes. */
+    private static final int PLACEMENT_MARGIN_DIVISOR = 20;
+
+    private record Reservation(long bytes, long expiryNanos) {}
+
+    /**
+     * What each replica must do to keep the node's logs within their share.
+     *
+     * @param checkpointBytes a checkpoint is due once it would free this much
+     * @param retainedBytes the entries before the checkpoint that may stay for members that lag
+     */
+    public record LogLimits(long checkpointBytes, long retainedBytes) {
+        static final LogLimits UNLIMITED = new LogLimits(Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    private final String nodeName;
+    private final NodeBudget budget;
+    private final Map<Long, ReplicaAccount> accounts = new HashMap<>();
+    private final Map<Long, Reservation> reservations = new HashMap<>();
+    private final Map<String, MemberCapacity> members = new ConcurrentHashMap<>();
+
+    private volatile DiskSpace disk = DiskSpace.UNLIMITED;
+    private volatile MemoryPlan plan;
+    private volatile LogLimits logLimits = LogLimits.UNLIMITED;
+    private CapacityReport report;
+
+    // The report at the last change of the version, and the bytes executed since.
+    private CapacityReport announcedReport;
+    private long executedBytes;
+    private long reportVersion;
+
+    public MemoryLedger(String nodeName, NodeBudget budget) {
+        this.nodeName = nodeName;
+        this.budget = budget;
+        plan = new MemoryPlan(budget.getLimits().heapBytes(), ReplicaUsage.NONE);
+        report = createReport();
+        announcedReport = report;
+    }
+
+    public synchronized ReplicaAccount openAccount(long groupId) {
+        return accounts.computeIfAbsent(groupId, _ -> new ReplicaAccount());
+    }
+
+    public synchronized void closeAccount(long groupId) {
+        accounts.remove(groupId);
+        reservations.remove(groupId);
+    }
+
+    /** Returns the capacity of any node, including this one. */
+    public MemberCapacity getMember(String node) {
+        return members.computeIfAbsent(node, _ -> new MemberCapacity());
+    }
+
+    public void setDiskSpace(DiskSpace space) {
+        disk = space;
+    }
+
+    public LogLimits getLogLimits() {
+        return logLimits;
+    }
+
+    public boolean isExhausted() {
+        return plan.isExhausted();
+    }
+
+    /** Returns the refusal of a further stream, or null if there is memory for it. */
+    public @Nullable String findStreamShortage() {
+        MemoryPlan current = plan;
+        return current.getFreeClientBytes() > 0
+                ? null
+                : ResourceBudget.describeRefusal(MEMORY, nodeName, current.getUsedBytes(), current.getLimitBytes());
+    }
+
+    public synchronized CapacityReport getReport() {
+        return report;
+    }
+
+    /** Changes when the other members need the report before the next periodic heartbeat. */
+    public synchronized long getReportVersion() {
+        return reportVersion;
+    }
+
+    /** Returns the size of the largest replica that placement may add. */
+    public synchronized long getFreeReplicaBytes() {
+        long memoryBytes = plan.getLimitBytes() - plan.getLimitBytes() / PLACEMENT_MARGIN_DIVISOR - plan.getUsedBytes();
+        // A replica takes its size on the disk, and as much again is kept free.
+        long diskBytes = (getDiskLimitBytes() - disk.getUsedBytes()) / 2;
+        return Math.max(0, Math.min(memoryBytes, diskBytes));
+    }
+
+    /** Reserves {@code bytes} for a new replica, unless it would not fit. A repeated call renews the reservation. */
+    public synchronized boolean tryReserveReplica(long groupId, long bytes, long nowNanos) {
+        return tryReserve(groupId, bytes, getFreeReplicaBytes(), nowNanos);
+    }
+
+    /** The same for a checkpoint that replaces a replica's state, which may use the reserve. */
+    public synchronized boolean tryReserveCheckpoint(long groupId, long bytes, long nowNanos) {
+        return tryReserve(groupId, bytes, plan.getFreeStateBytes(), nowNanos);
+    }
+
+    /** Returns true if a second copy of a state fits, for as long as it takes to replace the first. */
+    public boolean canDuplicate(long bytes) {
+        MemoryPlan current = plan;
+        return current.usage().getTotalBytes() + bytes <= current.getLimitBytes();
+    }
+
+    private boolean tryReserve(long groupId, long bytes, long freeBytes, long nowNanos) {
+        ReplicaAccount account = accounts.get(groupId);
+        Reservation previous = reservations.get(groupId);
+        long reservedBytes = previous == null ? 0 : previous.bytes();
+        long addedBytes = bytes - Math.max(reservedBytes, account == null ? 0 : account.usage.getSnapshotBytes());
+        if (addedBytes > Math.max(0, freeBytes)) {
+            return false;
+        }
+        reservations.put(groupId, new Reservation(Math.max(bytes, reservedBytes), nowNanos + RESERVATION_NANOS));
+        if (addedBytes > 0) {
+            update(nowNanos);
+        }
+        return true;
+    }
+
+    /** Called at {@link #UPDATE_INTERVAL_NANOS}. */
+    public synchronized void update(long nowNanos) {
+        reservations.values().removeIf(reservation -> nowNanos - reservation.expiryNanos() >= 0);
+        plan = new MemoryPlan(budget.getLimits().heapBytes(), sumUsage());
+        logLimits = computeLogLimits();
+        report = createReport();
+        getMember(nodeName).setReport(report);
+        budget.applyPlan(plan);
+        ChunkPool.limitBytes(plan.getPoolLimitBytes());
+        for (ReplicaAccount account : accounts.values()) {
+            executedBytes += account.executedBytes.getAndSet(0);
+        }
+        if (executedBytes > announcedReport.getWindowBytes() / 4
+                || differsTwofold(getFreeBytes(report), getFreeBytes(announcedReport))
+                || differsTwofold(report.getWindowBytes(), announcedReport.getWindowBytes())
+                || differsTwofold(report.getGroupHistoryBytes(), announcedReport.getGroupHistoryBytes())) {
+            announcedReport = report;
+            executedBytes = 0;
+            reportVersion++;
+        }
+    }
+
+    private static long getFreeBytes(CapacityReport capacity) {
+        return Math.max(0, capacity.getLimitBytes() - capacity.getUsedBytes());
+    }
+
+    private static boolean differsTwofold(long first, long second) {
+        return Math.max(first, second) > 2 * Math.min(first, second);
+    }
+
+    private ReplicaUsage sumUsage() {
+        long otherBytes = budget.getConnections().getUsed() * NodeBudget.CONNECTION_BYTES;
+        for (Map.Entry<Long, Reservation> entry : reservations.entrySet()) {
+            ReplicaAccount account = accounts.get(entry.getKey());
+            otherBytes +=
+                    Math.max(0, entry.getValue().bytes() - (account == null ? 0 : account.usage.getSnapshotBytes()));
+        }
+        ReplicaUsage sum = new ReplicaUsage(otherBytes, 0, 0);
+        for (ReplicaAccount account : accounts.values()) {
+            sum = sum.add(account.usage);
+        }
+        return sum;
+    }
+
+    /** Checkpoints begin at half the limit, since the logs grow while they are written, and with the largest logs. */
+    private LogLimits computeLogLimits() {
+        long startBytes = plan.getLogLimitBytes() / 2;
+        if (plan.usage().logBytes() <= startBytes) {
+            return LogLimits.UNLIMITED;
+        }
+        long largestBytes = 0;
+        for (ReplicaAccount account : accounts.values()) {
+            largestBytes = Math.max(largestBytes, account.usage.logBytes());
+        }
+        // The mean keeps one log that cannot be freed from exempting all others.
+        long thresholdBytes = Math.min(largestBytes / 2, plan.usage().logBytes() / accounts.size());
+        return new LogLimits(
+                Math.max(1, thresholdBytes), plan.isExhausted() ? 0 : 1 + startBytes / 2 / accounts.size());
+    }
+
+    private long getDiskLimitBytes() {
+        return disk.getLimitBytes(plan.usage().getTotalBytes());
+    }
+
+    private CapacityReport createReport() {
+        CapacityReport.Builder capacity = CapacityReport.newBuilder();
+        if (getDiskLimitBytes() - disk.getUsedBytes() < plan.getLimitBytes() - plan.getUsedBytes()) {
+            capacity.setResource(DISK).setUsedBytes(disk.getUsedBytes()).setLimitBytes(getDiskLimitBytes());
+        } else {
+            capacity.setResource(MEMORY).setUsedBytes(plan.getUsedBytes()).setLimitBytes(plan.getLimitBytes());
+        }
+        long freeBytes = capacity.getLimitBytes() - capacity.getUsedBytes();
+        // Only memory limits the reserve: a full disk stops the node's acknowledgements, but not its process.
+        long reserveBytes = plan.getLimitBytes() + plan.getReserveBytes() - plan.getUsedBytes() - freeBytes;
+        Set<String> primaries = new HashSet<>();
+        accounts.values().forEach(account -> primaries.add(account.primary));
+        primaries.remove("");
+        return capacity.setReserveBytes(reserveBytes)
+                .setWindowBytes(plan.getWindowBytes(freeBytes) / Math.max(1, primaries.size()))
+                .setGroupHistoryBytes(computeGroupHistoryBytes())
+                .build();
+    }
+
+    /** Returns the highest limit per group that keeps the sum within the node's limit. Small histories stay whole. */
+    private long computeGroupHistoryBytes() {
+        long[] sizes = accounts.values().stream()
+                .mapToLong(account -> account.usage.historyBytes())
+                .sorted()
+                .toArray();
+        long remainingBytes = plan.getHistoryLimitBytes();
+        int index = 0;
+        for (; index < sizes.length - 1 && sizes[index] <= remainingBytes / (sizes.length - index); index++) {
+            remainingBytes -= sizes[index];
+        }
+        return remainingBytes / Math.max(1, sizes.length - index);
+    }
+
+    public synchronized List<ResourceUsage> describeResources() {
+        List<ResourceUsage> resources = new ArrayList<>();
+        resources.add(describeResource(MEMORY, plan.getUsedBytes(), plan.getLimitBytes()));
+        resources.add(describeResource(DISK, disk.getUsedBytes(), getDiskLimitBytes()));
+        resources.add(describeResource("history_bytes", plan.usage().historyBytes(), plan.getHistoryLimitBytes()));
+        resources.add(describeResource("log_bytes", plan.usage().logBytes(), plan.getLogLimitBytes()));
+        for (ResourceBudget shared : List.of(budget.getBuffers(), budget.getSendBuffers(), budget.getConnections())) {
+            resources.add(describeResource(shared.getResource(), shared.getUsed(), shared.getLimit()));
+        }
+        return resources;
+    }
+
+    private static ResourceUsage describeResource(String resource, long used, long limit) {
+        return ResourceUsage.newBuilder()
+                .setResource(resource)
+                .setUsed(used)
+                .setLimit(limit)
+                .build();
+    }
+}

@@ -1,0 +1,25 @@
+package io.viewstamp.server.budget;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The entry of one group in the {@link MemoryLedger}. The group's loop writes the usage, and the ledger reads it. */
+public final class ReplicaAccount {
+    volatile ReplicaUsage usage = ReplicaUsage.NONE;
+    volatile String primary = "";
+    final AtomicLong executedBytes = new AtomicLong();
+
+    ReplicaAccount() {}
+
+    /** Publishes the usage; {@code newExecutedBytes} is the size of the commands since the last call. */
+    public void update(ReplicaUsage newUsage, String newPrimary, long newExecutedBytes) {
+        if (newExecutedBytes > 0 || !newUsage.equals(usage) || !newPrimary.equals(primary)) {
+            usage = newUsage;
+            primary = newPrimary;
+            executedBytes.addAndGet(newExecutedBytes);
+        }
+    }
+
+    public ReplicaUsage getUsage() {
+        return usage;
+    }
+}

@@ -1,0 +1,180 @@
+package io.viewstamp.statemachine;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CompactRequest;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.format.LogEntry;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses, on the primary, a write that adds state for which a member has no room. The refusal is logged in place of the
+ * command. It thus consumes the request number, so the client's next write is in order, and a retry of a write that has
+ * already executed still gets its first result.
+ */
+final class WriteAdmission {
+    /** Ephemeral keys up to this size count as an election, because etcd's locks and elections consist of them. */
+    private static final int MAX_LOCK_BYTES = 2048;
+
+    /** Fails on every release, and is stored as the result of its request number. */
+    private static final Command FAILING_COMMAND = Command.newBuilder()
+            .setCompact(CompactRequest.newBuilder().setRevision(Long.MAX_VALUE))
+            .build();
+
+    private final ServiceContext context;
+    private final NamespaceState state;
+    private Failure lastRefusal = createRefusal("a member had exhausted its budget of memory_bytes or disk_bytes");
+
+    WriteAdmission(ServiceContext context, NamespaceState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /**
+     * Turns {@code entry} into a refusal unless its write fits.
+     *
+     * @throws RequestException for a refused write that has no request number
+     */
+    void admitWrite(LogEntry.Builder entry, Caller caller, int featureLevel) {
+        Write write = entry.getWrite();
+        Command command = write.getCommand();
+        // Deleting a namespace needs writes to the catalog.
+        String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
+        if (shortage == null) {
+            return;
+        }
+        lastRefusal = createRefusal(shortage);
+        if (write.getClientId() == 0 || command.hasImportKeys()) {
+            throw new RequestException(lastRefusal);
+        }
+        entry.setWrite(write.toBuilder().setCommand(FAILING_COMMAND));
+        if (featureLevel >= 2) {
+            entry.setRefusal(lastRefusal);
+        }
+    }
+
+    private static Failure createRefusal(String shortage) {
+        return Failure.newBuilder()
+                .setCode(FailureCode.QUOTA_EXCEEDED)
+                .setMessage(shortage + "; delete keys or add capacity")
+                .build();
+    }
+
+    /** Below feature level 2 the stored result of a refusal is that of {@link #FAILING_COMMAND}. */
+    Response translateResult(Request request, Response result) {
+        boolean refused = result.getFailure().getCode() == FailureCode.FUTURE_REVISION
+                && result.getFailure().getMessage().startsWith("revision=" + Long.MAX_VALUE + " ")
+                && estimateGrowth(request.getWrite().getCommand(), false) > 0
+                && !containsOperation(
+                        request.getWrite().getCommand().getTxn(),
+                        operation -> operation.getRange().getRevision() == Long.MAX_VALUE);
+        return refused ? Response.newBuilder().setFailure(lastRefusal).build() : result;
+    }
+
+    private @Nullable String findShortage(Command command) {
+        // Looks up the replaced keys only if the write might not fit.
+        long maxBytes = estimateGrowth(command, false);
+        if (maxBytes == 0 || context.findMemberShortage(maxBytes, false) == null) {
+            return null;
+        }
+        long addedBytes = estimateGrowth(command, true);
+        return addedBytes == 0 ? null : context.findMemberShortage(addedBytes, mayUseReserve(command, addedBytes));
+    }
+
+    private boolean mayUseReserve(Command command, long addedBytes) {
+        return switch (command.getBodyCase()) {
+            case PUT -> addedBytes <= MAX_LOCK_BYTES && !addsPersistentState(command.getPut());
+            case TXN ->
+                addedBytes <= MAX_LOCK_BYTES
+                        && !containsOperation(
+                                command.getTxn(),
+                                operation -> operation.hasPut() && addsPersistentState(operation.getPut()));
+            case IMPORT_KEYS -> false;
+            default -> true;
+        };
+    }
+
+    private boolean addsPersistentState(PutRequest put) {
+        return put.getSessionId() == 0 && estimateRecordGrowth(put, true) > 0;
+    }
+
+    private static boolean containsOperation(TxnRequest txn, Predicate<TxnOperation> condition) {
+        return Stream.concat(txn.getSuccessList().stream(), txn.getFailureList().stream())
+                .anyMatch(operation -> operation.hasTxn()
+                        ? containsOperation(operation.getTxn(), condition)
+                        : condition.test(operation));
+    }
+
+    /** Returns 0 for a command that only frees state, and for a client's registration, which a deletion needs. */
+    private long estimateGrowth(Command command, boolean subtractReplaced) {
+        return switch (command.getBodyCase()) {
+            case PUT -> estimateGrowth(command.getPut(), subtractReplaced);
+            case TXN -> estimateGrowth(command.getTxn(), subtractReplaced);
+            case IMPORT_KEYS, PROCLAIM -> command.getSerializedSize();
+            case OPEN_SESSION -> HeapSizes.SESSION_BYTES;
+            case CAMPAIGN -> estimateElectionEntries(command, 1);
+            case JOIN_SHARD_SET ->
+                estimateElectionEntries(
+                        command,
+                        1
+                                + countAddedShards(
+                                        command.getJoinShardSet().getShardSet(),
+                                        command.getJoinShardSet().getShardCount()));
+            case MANAGE_SHARD_SET ->
+                countAddedShards(
+                                command.getManageShardSet().getShardSet(),
+                                command.getManageShardSet().getResize())
+                        * HeapSizes.ELECTION_ENTRY_BYTES;
+            default -> 0;
+        };
+    }
+
+    private long countAddedShards(String name, int shardCount) {
+        ShardSet existing = state.shardSets.findShardSet(name);
+        return Math.max(0, shardCount - (existing == null ? 0 : existing.getShardCount()));
+    }
+
+    private static long estimateElectionEntries(Command command, long entryCount) {
+        return entryCount * HeapSizes.ELECTION_ENTRY_BYTES + command.getSerializedSize();
+    }
+
+    private long estimateGrowth(TxnRequest txn, boolean subtractReplaced) {
+        return Math.max(
+                estimateGrowth(txn.getSuccessList(), subtractReplaced),
+                estimateGrowth(txn.getFailureList(), subtractReplaced));
+    }
+
+    /** A result with values stays in the client table. Its size is unknown, so it needs one byte of the reserve. */
+    private long estimateGrowth(List<TxnOperation> operations, boolean subtractReplaced) {
+        long bytes = 0;
+        for (TxnOperation operation : operations) {
+            bytes += switch (operation.getBodyCase()) {
+                case PUT -> estimateGrowth(operation.getPut(), subtractReplaced);
+                case TXN -> estimateGrowth(operation.getTxn(), subtractReplaced);
+                case RANGE -> 1;
+                case DELETE_RANGE, BODY_NOT_SET -> 0;
+            };
+        }
+        return bytes;
+    }
+
+    private long estimateGrowth(PutRequest put, boolean subtractReplaced) {
+        return estimateRecordGrowth(put, subtractReplaced) + (put.getReturnPrevious() ? 1 : 0);
+    }
+
+    private long estimateRecordGrowth(PutRequest put, boolean subtractReplaced) {
+        int bytes = HeapSizes.estimateRecord(
+                Records.HEADER_BYTES + put.getKey().size() + put.getValue().size(), put.getSessionId() != 0);
+        byte[] replaced = subtractReplaced ? state.keys.tree.get(put.getKey().toByteArray()) : null;
+        return replaced == null ? bytes : Math.max(0, bytes - HeapSizes.estimateRecord(replaced));
+    }
+}

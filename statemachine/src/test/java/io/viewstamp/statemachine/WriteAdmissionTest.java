@@ -1,0 +1,93 @@
+package io.viewstamp.statemachine;
+
+import static io.viewstamp.statemachine.Requests.activate;
+import static io.viewstamp.statemachine.Requests.campaign;
+import static io.viewstamp.statemachine.Requests.closeSession;
+import static io.viewstamp.statemachine.Requests.compact;
+import static io.viewstamp.statemachine.Requests.delete;
+import static io.viewstamp.statemachine.Requests.executeAll;
+import static io.viewstamp.statemachine.Requests.joinShardSet;
+import static io.viewstamp.statemachine.Requests.put;
+import static io.viewstamp.statemachine.Requests.putEphemeral;
+import static io.viewstamp.statemachine.Requests.registerClient;
+import static io.viewstamp.statemachine.Requests.resign;
+import static io.viewstamp.statemachine.Requests.writeNumbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Response;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes to a group with a full member, at each feature level. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureLevel.INITIAL, FeatureLevel.CURRENT})
+class WriteAdmissionTest {
+    private final TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+    private final long clientId;
+
+    WriteAdmissionTest(int featureLevel) {
+        group.supportedFeatureLevel = featureLevel;
+        group.execute(activate(1, 0, 0));
+        group.isCallerNode = false;
+        clientId = group.execute(registerClient()).getClientId();
+    }
+
+    @Test
+    void refusalConsumesItsNumberAndSurvivesAViewChange() throws IOException {
+        Response firstResult = group.call(writeNumbered(clientId, 1, 1, put("a", "1")));
+        group.execute(delete("a", ""));
+        group.freeBytes = 0;
+        Failure refusal =
+                group.call(writeNumbered(clientId, 2, 1, put("b", "2"))).getFailure();
+        assertThat(refusal.getCode()).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        assertThat(refusal.getMessage()).contains("n2 lacks memory_bytes");
+        assertThat(group.call(writeNumbered(clientId, 3, 1, delete("c", ""))).hasWrite())
+                .isTrue();
+        assertThat(group.call(writeNumbered(clientId, 1, 1, put("a", "1")))).isEqualTo(firstResult);
+
+        group.freeBytes = Long.MAX_VALUE;
+        group.restoreBackup();
+        group.changeView(true, 0);
+        assertThat(group.getFailureCode(writeNumbered(clientId, 2, 1, put("b", "2"))))
+                .isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        assertThat(group.primary.getInfo().getKeyCount()).isZero();
+    }
+
+    @Test
+    void onlyElectionsUseTheReserveAndWritesWithoutGrowthNeedNone() {
+        group.execute(put("a", "x".repeat(100)));
+        group.freeBytes = 0;
+        group.reserveBytes = 1 << 20;
+        long sessionId = group.openSession(10_000);
+        group.execute(campaign("election", sessionId));
+        group.execute(joinShardSet("shards", 4, sessionId));
+        group.execute(executeAll(putEphemeral("lock", "", sessionId)));
+        for (Command.Builder command : List.of(
+                put("a", "x".repeat(200)),
+                executeAll(executeAll(put("b", ""))),
+                putEphemeral("large", "x".repeat(3000), sessionId),
+                joinShardSet("large", 10_000, sessionId))) {
+            assertThat(group.getFailureCode(command)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        }
+
+        group.reserveBytes = 0;
+        assertThat(group.getFailureCode(campaign("other", sessionId))).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        assertThat(group.tryRenew(sessionId)).isTrue();
+        group.execute(registerClient());
+        group.execute(put("a", "y".repeat(100)));
+        group.execute(resign("election", sessionId, 0));
+        group.execute(closeSession(sessionId));
+    }
+
+    @Test
+    void compactionOfAFutureRevisionKeepsItsFailure() {
+        assertThat(group.getFailureCode(compact(Long.MAX_VALUE))).isEqualTo(FailureCode.FUTURE_REVISION);
+    }
+}
