@@ -110,6 +110,10 @@ final class BufferBudget {
             isClosed = true;
         }
 
+        long getBudgetBytes() {
+            return budget.getLimit();
+        }
+
         String describeRefusal() {
             return budget.describeRefusal();
         }

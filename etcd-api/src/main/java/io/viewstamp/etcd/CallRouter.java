@@ -54,7 +54,7 @@ final class CallRouter extends HandlerRegistry {
         addUnary(EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, KeyCalls::executeTxn);
         addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
         addMethod(
-                EtcdMethods.WATCH,
+                ChunkMarshaller.WATCH_METHOD,
                 Priority.LONG_CALL,
                 _ -> Access.READ,
                 (call, keyspace, _) -> new WatchHandler(call, keyspace));

@@ -2,12 +2,14 @@ package io.viewstamp.etcd;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.etcd.BufferBudget.Reservation;
+import io.viewstamp.etcd.RevisionAssembler.Batch;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.WatchRequest;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One watch of a {@link WatchHandler}. The native watch below it resumes by itself after a failover. */
 final class EtcdWatch implements StreamListener<WatchResponse> {
-    private static final int MAX_FRAGMENT_BYTES = 1024 * 1024;
     private static final int MAX_HELD_BYTES = 256 * 1024;
 
     /** The objects of a watch here and in the embedded client. */
@@ -33,9 +34,10 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     private final WatchHandler stream;
     private final long id;
     private final Etcd.WatchCreateRequest request;
+    private final RevisionAssembler assembler = new RevisionAssembler();
 
     /** Responses beyond the stream's barrier revision. */
-    private final List<WatchResponse> heldResponses = new ArrayList<>(0);
+    private final List<Batch> heldResponses = new ArrayList<>(0);
 
     private long heldBytes;
 
@@ -85,6 +87,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
                         completeRevision < 0
                                 ? request.getStartRevision()
                                 : Math.max(request.getStartRevision(), completeRevision + 1))
+                .setAcceptFragments(true)
                 .setWithPrevious(request.getPrevKv())
                 .setExcludePuts(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_PUT))
                 .setExcludeDeletes(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_DELETE));
@@ -122,8 +125,11 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     @Override
     public void onMessage(WatchResponse response) {
         if (response.getEventsCount() > 0 && !tryReserve(response)) {
-            reopenLater();
+            onBudgetExhausted();
             return;
+        }
+        if (response.getEventsCount() > 0 && response.getCompleteRevision() > completeRevision) {
+            reopenDelayMillis = MIN_REOPEN_DELAY_MILLIS;
         }
         boolean isFirst = completeRevision < 0;
         completeRevision = computeCompleteRevision(response);
@@ -134,10 +140,12 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
             return;
         }
         long barrierRevision = stream.getBarrierRevision();
-        if (completeRevision <= barrierRevision) {
-            forwardResponse(response);
-        } else {
-            holdResponse(response, barrierRevision);
+        for (Batch batch : assembler.addResponse(response)) {
+            if (computeCompleteRevision(batch.response()) <= barrierRevision) {
+                forwardResponse(batch);
+            } else {
+                holdResponse(batch, barrierRevision);
+            }
         }
         updateFlowControl();
         if (completeRevision >= barrierRevision) {
@@ -147,11 +155,30 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
 
     /** With its stream's backlog, so that the small events of a client that does not read count as a large message. */
     private boolean tryReserve(WatchResponse response) {
-        boolean isReserved = reservation.tryResize(
-                estimateSizeBytes(request) + heldBytes + stream.call.getTransferBytes() + response.getSerializedSize());
-        reopenDelayMillis =
-                isReserved ? MIN_REOPEN_DELAY_MILLIS : Math.min(2 * reopenDelayMillis, MAX_REOPEN_DELAY_MILLIS);
-        return isReserved;
+        return reservation.tryResize(
+                getRetainedBytes() + stream.call.getTransferBytes() + response.getSerializedSize());
+    }
+
+    private long getRetainedBytes() {
+        return estimateSizeBytes(request) + heldBytes + assembler.getSizeBytes();
+    }
+
+    private void onBudgetExhausted() {
+        if (assembler.getSizeBytes() > reservation.getBudgetBytes() / 2) {
+            // A repetition would fail again. Only a compaction makes clients read the keys anew.
+            stream.sendResponse(stream.createResponse(id, 0)
+                    .setCanceled(true)
+                    .setCompactRevision(completeRevision + 2)
+                    .setCancelReason("revision=" + (completeRevision + 1) + " is too large for one response: "
+                            + reservation.describeRefusal())
+                    .build());
+            stream.onWatchEnded(this);
+            return;
+        }
+        assembler.discardFragments();
+        reservation.resize(getRetainedBytes());
+        reopenDelayMillis = Math.min(2 * reopenDelayMillis, MAX_REOPEN_DELAY_MILLIS);
+        reopenLater();
     }
 
     /** Drops the events for which the budget has no room, and reads them again from the history. */
@@ -204,7 +231,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
 
     /** Stops receiving while the client does not read. If history is compacted meanwhile, the client is told so. */
     void updateFlowControl() {
-        reservation.resize(estimateSizeBytes(request) + heldBytes);
+        reservation.resize(getRetainedBytes());
         boolean shouldPause = !stream.call.isReady() || heldBytes > MAX_HELD_BYTES;
         if (nativeWatch != null && shouldPause != isPaused) {
             isPaused = shouldPause;
@@ -221,40 +248,49 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         return Math.min(response.getCompleteRevision(), response.getRevision());
     }
 
-    private void holdResponse(WatchResponse response, long barrierRevision) {
+    private void holdResponse(Batch batch, long barrierRevision) {
+        WatchResponse response = batch.response();
         WatchResponse.Builder before = response.toBuilder().clearEvents().setCompleteRevision(barrierRevision);
         WatchResponse.Builder after = response.toBuilder().clearEvents();
         for (Event event : response.getEventsList()) {
             (event.getKeyValue().getModRevision() <= barrierRevision ? before : after).addEvents(event);
         }
         if (before.getEventsCount() > 0) {
-            forwardResponse(before.build());
+            forwardResponse(new Batch(before.build()));
         }
-        heldResponses.add(after.build());
-        heldBytes += response.getSerializedSize();
+        heldResponses.add(new Batch(after.build(), batch.chunks()));
+        heldBytes += batch.getSizeBytes();
     }
 
     /** The header names the complete revision, not the current one, because some clients resume from it. */
-    private void forwardResponse(WatchResponse response) {
+    private void forwardResponse(Batch batch) {
+        WatchResponse response = batch.response();
+        boolean hasEvents = response.getEventsCount() > 0 || !batch.chunks().isEmpty();
         long revision = computeCompleteRevision(response);
-        if (response.getEventsCount() == 0 && (!isNotificationDue || startsAfter(revision + 1))) {
+        if (!hasEvents && (!isNotificationDue || startsAfter(revision + 1))) {
             return;
         }
         isNotificationDue = false;
-        hasSentSinceTick = response.getEventsCount() > 0;
-        Etcd.WatchResponse.Builder fragment = stream.createResponse(id, revision);
-        long fragmentBytes = 0;
-        for (Event event : response.getEventsList()) {
-            if (request.getFragment()
-                    && fragmentBytes > 0
-                    && fragmentBytes + event.getSerializedSize() > MAX_FRAGMENT_BYTES) {
-                stream.sendResponse(fragment.setFragment(true).build());
-                fragment = stream.createResponse(id, revision);
-                fragmentBytes = 0;
+        hasSentSinceTick = hasEvents;
+        List<Etcd.WatchResponse.Builder> fragments = new ArrayList<>(1);
+        boolean isSplit = request.getFragment() && hasEvents;
+        if (batch.chunks().isEmpty()) {
+            List<Event> allEvents = response.getEventsList();
+            for (List<Event> events : isSplit ? RevisionAssembler.splitIntoFragments(allEvents) : List.of(allEvents)) {
+                fragments.add(stream.createResponse(id, revision));
+                events.forEach(event -> fragments.getLast().addEvents(EtcdResponses.toEvent(event)));
             }
-            fragment.addEvents(EtcdResponses.toEvent(event));
-            fragmentBytes += event.getSerializedSize();
+        } else {
+            for (List<ByteString> chunks :
+                    isSplit ? batch.chunks().stream().map(List::of).toList() : List.of(batch.chunks())) {
+                fragments.add(ChunkMarshaller.attachChunks(stream.createResponse(id, revision), chunks));
+            }
         }
-        stream.sendResponse(fragment.build());
+        for (int index = 0; index < fragments.size(); index++) {
+            stream.sendResponse(fragments
+                    .get(index)
+                    .setFragment(index < fragments.size() - 1)
+                    .build());
+        }
     }
 }

@@ -20,6 +20,8 @@ final class Session {
     /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
     long idleSinceMillis = NOT_IDLE;
 
+    boolean hasEnded;
+
     Session(long id, long generation, long ttlMillis) {
         this.id = id;
         this.generation = generation;

@@ -5,7 +5,7 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.format.SessionState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.TreeMap;
@@ -17,7 +17,9 @@ final class SessionTable {
     private static final int MAX_SESSION_COUNT = 1_000_000;
 
     /** In the order of opening, which a snapshot preserves. */
-    private final Long2ObjectLinkedOpenHashMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+    private final OrderedSessions orderedSessions = new OrderedSessions();
+
+    private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>();
 
     private final TreeMap<Long, Integer> sessionCountsByLockWait = new TreeMap<>();
 
@@ -28,7 +30,7 @@ final class SessionTable {
     long servingClockMillis;
 
     Collection<Session> getSessions() {
-        return sessions.values();
+        return orderedSessions;
     }
 
     boolean hasIdleSessions() {
@@ -81,7 +83,10 @@ final class SessionTable {
     }
 
     private void addSession(Session added) {
-        sessions.put(added.id, added);
+        if (sessions.put(added.id, added) != null) {
+            throw new IllegalStateException("session_id=" + added.id + " is added twice");
+        }
+        orderedSessions.addLast(added);
         sessionCountsByLockWait.merge(added.getLockWaitMillis(), 1, Integer::sum);
     }
 
@@ -92,12 +97,13 @@ final class SessionTable {
     void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);
+        orderedSessions.markEnded(session);
         sessionCountsByLockWait.computeIfPresent(
                 session.getLockWaitMillis(), (_, count) -> count == 1 ? null : count - 1);
     }
 
     void markAllIdle() {
-        for (Session session : sessions.values()) {
+        for (Session session : orderedSessions) {
             if (!session.isIdle()) {
                 session.idleSinceMillis = servingClockMillis;
             }
@@ -116,7 +122,7 @@ final class SessionTable {
     Consumer<SnapshotHeader.Builder> captureState() {
         long capturedNextId = nextSessionId;
         long capturedClockMillis = servingClockMillis;
-        Session[] captured = sessions.values().toArray(new Session[0]);
+        Session[] captured = orderedSessions.toArray(new Session[0]);
         long[] idleSinceMillis = new long[captured.length];
         Arrays.setAll(idleSinceMillis, index -> captured[index].idleSinceMillis);
         return header -> {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.viewstamp.client.Namespace;
+import io.viewstamp.client.Operation;
+import io.viewstamp.client.Transaction;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.testkit.cluster.ClusterOptions;
@@ -182,6 +184,44 @@ class EtcdProtocolTest {
                         .isLessThan(lastRevision);
             }
             assertThat(response.getCompactRevision()).isEqualTo(lastRevision);
+        }
+    }
+
+    @Test
+    void revisionOfManyNativeFragmentsEndsNoResponseEarly() {
+        List<String> keys =
+                IntStream.range(10_000, 16_000).mapToObj(index -> "k" + index).toList();
+        for (int start = 0; start < keys.size(); start += 100) {
+            getNativeNamespace()
+                    .commit(Transaction.of(keys.subList(start, start + 100).stream()
+                            .map(key -> Operation.put(key, ""))
+                            .toArray(Operation[]::new)));
+        }
+        long startRevision = client.put("before", ZERO_BYTE);
+        client.call(
+                EtcdMethods.DELETE_RANGE,
+                Etcd.DeleteRangeRequest.newBuilder()
+                        .setKey(toBytes("k"))
+                        .setRangeEnd(toBytes("l"))
+                        .build());
+        client.put("later", ZERO_BYTE);
+
+        for (boolean acceptsFragments : List.of(false, true)) {
+            try (WatchStream stream = client.openWatchStream()) {
+                stream.createWatch(
+                        watchAllKeys().setStartRevision(startRevision).setFragment(acceptsFragments));
+                List<String> receivedKeys = new ArrayList<>();
+                while (!receivedKeys.contains("later")) {
+                    Etcd.WatchResponse response = stream.takeResponse();
+                    response.getEventsList()
+                            .forEach(event ->
+                                    receivedKeys.add(event.getKv().getKey().toStringUtf8()));
+                    boolean isWithinRevision = receivedKeys.size() > 1 && receivedKeys.size() <= keys.size();
+                    assertThat(response.getFragment()).isEqualTo(isWithinRevision);
+                    assertThat(acceptsFragments || !isWithinRevision).isTrue();
+                }
+                assertThat(receivedKeys.subList(1, receivedKeys.size() - 1)).isEqualTo(keys);
+            }
         }
     }
 
