@@ -1,8 +1,10 @@
 package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.Commit;
+import io.viewstamp.replication.Message.CommitNumber;
 import io.viewstamp.replication.Message.ConfirmView;
 import io.viewstamp.replication.Message.ConfirmViewOk;
+import io.viewstamp.replication.Message.GetCommitNumber;
 import io.viewstamp.replication.Message.PingPrimary;
 import io.viewstamp.replication.Message.Prepare;
 import io.viewstamp.replication.Message.PrepareOk;
@@ -21,6 +23,7 @@ final class Backup implements Role {
     private final Suspicions suspicions;
     private final RetryTimer pingTimer;
     private @Nullable StateTransfer transfer;
+    private @Nullable BackupReadRounds readRounds;
     private long acknowledgedOpNumber;
     private long lastHeardMillis;
     private long pingStartMillis = NONE;
@@ -54,9 +57,27 @@ final class Backup implements Role {
             suspicions.add(sender, suspicion);
             pingPrimary();
             suspicions.update(isSuspecting());
+        } else if (envelope.message() instanceof GetCommitNumber request) {
+            context.send(sender, new CommitNumber(request.nonce(), request.round(), state.getCommitNumber()));
         } else if (sender.equals(primary)) {
             onPrimaryMessage(envelope.message());
         }
+        if (readRounds != null) {
+            if (envelope.message() instanceof CommitNumber response) {
+                readRounds.onResponse(sender, response);
+            }
+            readRounds.completeRounds();
+        }
+    }
+
+    @Override
+    public boolean tryStartReadRound(long round) {
+        if (readRounds == null) {
+            readRounds = new BackupReadRounds(context);
+            context.host.onEvent(ProtocolEvent.BACKUP_STARTED_READS);
+        }
+        readRounds.startRound(round);
+        return true;
     }
 
     private void onPrimaryMessage(Message message) {
@@ -64,6 +85,7 @@ final class Backup implements Role {
             case ConfirmView request -> context.send(primary, new ConfirmViewOk(request.round()));
             case Prepare prepare -> onPrepare(prepare);
             case Commit commit -> onCommit(commit);
+            case CommitNumber response -> state.commitThrough(Math.min(response.commitNumber(), state.getOpNumber()));
             // A view's log is installed once. A late StartView would drop acknowledged entries.
             case StartView _ -> acknowledge(true);
             default -> {
@@ -139,6 +161,12 @@ final class Backup implements Role {
         if (transfer != null) {
             transfer.tick();
             finishTransferIfComplete(transfer);
+        }
+        if (readRounds != null) {
+            readRounds.completeRounds();
+            if (readRounds.retransmit()) {
+                pingPrimary();
+            }
         }
         if (pingStartMillis != NONE) {
             if (pingTimer.pollExpired()) {

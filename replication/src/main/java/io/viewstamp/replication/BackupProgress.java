@@ -1,10 +1,13 @@
 package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.Commit;
+import io.viewstamp.replication.Message.CommitNumber;
+import io.viewstamp.replication.Message.GetCommitNumber;
 import io.viewstamp.replication.Message.Prepare;
 import io.viewstamp.replication.Message.PrepareOk;
 import io.viewstamp.replication.Message.StartView;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The primary's pipeline to one incarnation of one backup. */
 final class BackupProgress {
@@ -34,6 +37,14 @@ final class BackupProgress {
 
     /** Since when the backup has owed a sync while the failure detector reported its node. */
     private long stalledSinceMillis = NOT_WAITING;
+
+    /** The backup's latest read round, until it is answered. */
+    private @Nullable GetCommitNumber readRequest;
+
+    /** Until then the backup may have streams, which need each commit number at once. */
+    private long streamingUntilMillis;
+
+    private long sentCommitNumber;
 
     BackupProgress(ReplicaContext context, String node) {
         this.context = context;
@@ -106,7 +117,34 @@ final class BackupProgress {
             List<byte[]> entries = log.getEntries(sentOpNumber, log.getOpNumber(), MAX_PREPARE_BYTES);
             send(new Prepare(sentOpNumber + 1, entries, state.getCommitNumber()));
             sentOpNumber += entries.size();
+            sentCommitNumber = state.getCommitNumber();
             retryTimer.reset();
+        }
+    }
+
+    void onReadRound(GetCommitNumber request) {
+        readRequest = request;
+        streamingUntilMillis = context.clock.getMillis() + Timeouts.BACKUP_STREAMING_MILLIS;
+        context.host.requestFlush();
+    }
+
+    boolean needsCommitNumber() {
+        return readRequest != null
+                || (joined
+                        && context.clock.getMillis() < streamingUntilMillis
+                        && sentCommitNumber < state.getCommitNumber());
+    }
+
+    /** Requires a serving primary: before that, the commit number may be below an operation of an earlier view. */
+    void sendCommitNumber() {
+        if (needsCommitNumber()) {
+            sentCommitNumber = state.getCommitNumber();
+            context.send(
+                    node,
+                    readRequest == null
+                            ? new Prepare(sentOpNumber + 1, List.of(), sentCommitNumber)
+                            : new CommitNumber(readRequest.nonce(), readRequest.round(), sentCommitNumber));
+            readRequest = null;
         }
     }
 

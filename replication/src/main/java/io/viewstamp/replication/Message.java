@@ -39,6 +39,16 @@ public sealed interface Message {
 
     record ConfirmViewOk(long round) implements Message {}
 
+    /**
+     * A backup's read round. Sent only in a group with feature level 2.
+     *
+     * @param nonce distinguishes this run of the backup from earlier ones in the same view and incarnation
+     */
+    record GetCommitNumber(long nonce, long round) implements Message {}
+
+    /** The sender was normal in the envelope's view, and if it is the primary, has committed an entry of that view. */
+    record CommitNumber(long nonce, long round, long commitNumber) implements Message {}
+
     /** Asks the primary for a {@link Commit}, to verify that it responds. */
     record PingPrimary() implements Message {}
 

@@ -3,12 +3,14 @@ package io.viewstamp.replication;
 import io.viewstamp.replication.Message.CheckpointChunk;
 import io.viewstamp.replication.Message.CheckpointOffer;
 import io.viewstamp.replication.Message.Commit;
+import io.viewstamp.replication.Message.CommitNumber;
 import io.viewstamp.replication.Message.ConfirmView;
 import io.viewstamp.replication.Message.ConfirmViewOk;
 import io.viewstamp.replication.Message.DoGroupRecovery;
 import io.viewstamp.replication.Message.DoViewChange;
 import io.viewstamp.replication.Message.EpochStarted;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
+import io.viewstamp.replication.Message.GetCommitNumber;
 import io.viewstamp.replication.Message.GetEpoch;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.LearnerProgress;
@@ -72,6 +74,17 @@ public final class MessageCodec {
             case ConfirmViewOk message -> {
                 output.writeByte(5);
                 output.writeLong(message.round());
+            }
+            case GetCommitNumber message -> {
+                output.writeByte(30);
+                output.writeLong(message.nonce());
+                output.writeLong(message.round());
+            }
+            case CommitNumber message -> {
+                output.writeByte(31);
+                output.writeLong(message.nonce());
+                output.writeLong(message.round());
+                output.writeLong(message.commitNumber());
             }
             case PingPrimary _ -> output.writeByte(6);
             case SuspectPrimary message -> {
@@ -247,6 +260,8 @@ public final class MessageCodec {
             case 27 -> new EpochStarted();
             case 28 -> new TransferProbe(input.readLong());
             case 29 -> new TransferProbeReply(input.readLong(), input.readBoolean());
+            case 30 -> new GetCommitNumber(input.readLong(), input.readLong());
+            case 31 -> new CommitNumber(input.readLong(), input.readLong(), input.readLong());
             default -> throw new IOException("unknown replication message type " + type);
         };
     }

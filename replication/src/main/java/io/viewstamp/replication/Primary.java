@@ -3,6 +3,7 @@ package io.viewstamp.replication;
 import io.viewstamp.replication.Message.ConfirmViewOk;
 import io.viewstamp.replication.Message.DoViewChange;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
+import io.viewstamp.replication.Message.GetCommitNumber;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.LearnerProgress;
 import io.viewstamp.replication.Message.LearnerTarget;
@@ -105,6 +106,7 @@ final class Primary implements Role {
                     backup.sendStartView(vote.position().commitNumber());
                 }
             }
+            case GetCommitNumber request -> backup.onReadRound(request);
             case PingPrimary _ -> backup.sendProbe();
             case GetState _, GetCheckpointChunk _ -> backup.markResponsive();
             default -> {}
@@ -127,6 +129,12 @@ final class Primary implements Role {
         if (!serving && !epochEnding && quorumOpNumber >= firstOpNumber) {
             serving = true;
             context.host.onServingChanged(true);
+            context.readBarriers.requestRound();
+        }
+        for (BackupProgress backup : backups) {
+            if (backup.needsCommitNumber()) {
+                context.host.requestFlush();
+            }
         }
         checkBarrier();
     }
@@ -147,7 +155,16 @@ final class Primary implements Role {
     @Override
     public void flush() {
         backups.forEach(BackupProgress::sendPrepares);
+        if (serving) {
+            backups.forEach(BackupProgress::sendCommitNumber);
+        }
         readRounds.flush();
+    }
+
+    @Override
+    public boolean tryStartReadRound(long round) {
+        confirmView(() -> context.readBarriers.completeRound(round));
+        return serving;
     }
 
     @Override

@@ -48,6 +48,16 @@ public interface Replica {
      */
     void confirmPrimary(Runnable action);
 
+    /**
+     * Runs {@code action} once this replica, in any role, has executed every entry that was committed before this call.
+     * Actions run in call order, unless {@link ReplicaHost#onReadsAbandoned} comes first. Outside a serving primary, this
+     * requires that all members decode {@link Message.GetCommitNumber}. May be called wherever {@link #submit} may.
+     */
+    void awaitCurrentState(Runnable action);
+
+    /** Discards the actions of {@link #awaitCurrentState}. May be called from within a call to the host. */
+    void discardReads();
+
     /** The host has durably stored a checkpoint of the state after {@code opNumber}; the log before it is dropped. */
     void onCheckpointWritten(long opNumber);
 

@@ -21,6 +21,7 @@ final class ReplicaContext {
     final Metadata metadata;
     final MemberHealth health;
     final Transitions transitions;
+    final ReadBarriers readBarriers;
 
     /** Outlives roles and transfers: a checkpoint is committed state, valid in every later view and epoch. */
     @Nullable
@@ -44,6 +45,7 @@ final class ReplicaContext {
         clock = new ProtocolClock(host.getNanoTime());
         state = new ReplicaState(host, metadata);
         health = new MemberHealth(host, clock);
+        readBarriers = new ReadBarriers(host, clock);
         transitions = new Transitions(this);
     }
 

@@ -40,6 +40,9 @@ public interface ReplicaHost {
     /** The replica became, or ceased to be, a primary that has committed an entry of its own view. */
     void onServingChanged(boolean serving);
 
+    /** The replica cannot confirm its state, and has discarded the actions of {@link Replica#awaitCurrentState}. */
+    void onReadsAbandoned();
+
     /** The epoch, view or status changed. The host may call the replica's getters from here. */
     void onStatusChanged();
 

@@ -21,6 +21,11 @@ sealed interface Role permits Primary, Backup, ViewChange, Recovering, Transitio
 
     default void flush() {}
 
+    /** Returns true if the role will call {@link ReadBarriers#completeRound}, unless it ends first. */
+    default boolean tryStartReadRound(long round) {
+        return false;
+    }
+
     default void onDurable() {}
 
     default void onPeerConnected(String node) {}

@@ -25,6 +25,12 @@ final class Timeouts {
     /** A member counts as recovering for this long after its last poll. */
     static final long RECOVERING_HINT_MILLIS = 3 * MAX_RETRY_MILLIS;
 
+    /** A member that cannot confirm a read for this long may be cut off, and sends its clients to other members. */
+    static final long READ_MILLIS = 1_000;
+
+    /** A backup with open streams starts read rounds at a shorter interval than this. */
+    static final long BACKUP_STREAMING_MILLIS = 3_000;
+
     static final long GROUP_RECOVERY_MILLIS = 2_000;
 
     static final long TRANSFER_RETRY_MILLIS = 200;

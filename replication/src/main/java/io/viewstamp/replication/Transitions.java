@@ -49,6 +49,10 @@ final class Transitions {
         if (previous instanceof Primary primary && primary.isServing()) {
             context.host.onServingChanged(false);
         }
+        switch (next) {
+            case Primary _, Backup _, ViewChange _, Transitioning _ -> context.readBarriers.requestRound();
+            case Recovering _, Learner _, Retiring _ -> context.readBarriers.abandonReads();
+        }
         next.start();
     }
 

@@ -129,6 +129,9 @@ public final class ViewstampedReplica implements Replica {
             }
         }
         transitions.getRole().tick();
+        if (!(transitions.getRole() instanceof Primary primary && primary.isServing())) {
+            context.readBarriers.checkTimeout();
+        }
         stateSource.releaseExpiredPins();
         state.packCommittedEntries();
         trimLog();
@@ -159,6 +162,7 @@ public final class ViewstampedReplica implements Replica {
 
     @Override
     public void flush() {
+        context.readBarriers.flush(transitions.getRole());
         // Prepares leave before this replica's own write is durable, so the two overlap.
         transitions.getRole().flush();
         state.writeChanges();
@@ -206,6 +210,16 @@ public final class ViewstampedReplica implements Replica {
         if (transitions.getRole() instanceof Primary primary) {
             primary.confirmView(action);
         }
+    }
+
+    @Override
+    public void awaitCurrentState(Runnable action) {
+        context.readBarriers.add(action);
+    }
+
+    @Override
+    public void discardReads() {
+        context.readBarriers.discardReads();
     }
 
     @Override

@@ -118,6 +118,7 @@ class RandomScheduleTest {
                 node.replica.submit(("c" + commandCount++).getBytes(UTF_8));
                 group.startRead(node);
             }
+            group.startMemberRead(node);
             node.flush();
             if (random.nextBoolean()) {
                 node.completeDiskWork();

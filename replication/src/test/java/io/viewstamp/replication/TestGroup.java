@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -171,14 +172,23 @@ final class TestGroup {
         assertThat(committed).last().isEqualTo(command);
     }
 
+    /** Starts a read that only the present period as primary may confirm, as for a session renewal. */
     AtomicBoolean startRead(TestNode node) {
+        return startRead(node, node.replica::confirmPrimary);
+    }
+
+    private AtomicBoolean startRead(TestNode node, Consumer<Runnable> confirmation) {
         int committedCount = committed.size();
         var confirmed = new AtomicBoolean();
-        node.replica.confirmPrimary(() -> {
+        confirmation.accept(() -> {
             assertThat(node.commands.size()).as("commands read on " + node.name).isGreaterThanOrEqualTo(committedCount);
             confirmed.set(true);
         });
         return confirmed;
+    }
+
+    AtomicBoolean startMemberRead(TestNode node) {
+        return startRead(node, node.replica::awaitCurrentState);
     }
 
     /** Starts the learners and requests the reconfiguration once. */

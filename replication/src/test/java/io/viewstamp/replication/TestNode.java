@@ -27,6 +27,7 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     boolean diskStalled;
     boolean serving;
     boolean exited;
+    int abandonedReadsCount;
     Disk durableDisk;
 
     private final TestGroup group;
@@ -266,6 +267,11 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     public void onServingChanged(boolean nowServing) {
         assertThat(nowServing).isNotEqualTo(serving);
         serving = nowServing;
+    }
+
+    @Override
+    public void onReadsAbandoned() {
+        abandonedReadsCount++;
     }
 
     @Override
