@@ -3,215 +3,99 @@ package io.viewstamp.client;
 import static io.viewstamp.client.ScriptedCluster.createRoute;
 import static io.viewstamp.client.ScriptedCluster.getError;
 import static io.viewstamp.client.ScriptedCluster.getValue;
-import static io.viewstamp.protocol.Request.BodyCase.LOCATE_PRIMARY;
 import static io.viewstamp.protocol.Request.BodyCase.RANGE;
 import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
-import static io.viewstamp.protocol.Request.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the client sends when the network loses packets. */
+/** What the client sends when responses are late in the network, or in the node. */
 class CongestionTest extends ScriptedTest {
-    private void readWithDelay(int delayMillis) {
-        CompletableFuture<?> read = namespace.getAsync("key");
-        Exchange exchange = a.take(RANGE);
-        loop.advanceMillis(delayMillis);
-        exchange.respond(createRange(1, false));
-        getValue(read);
+    private static List<CompletableFuture<?>> startReads(Namespace target, int count) {
+        return Stream.<CompletableFuture<?>>generate(() -> target.getAsync("key"))
+                .limit(count)
+                .toList();
     }
 
-    /** Starts a read every 50 ms, answers at once, and returns the number of batches in which they arrived. */
+    private void respondAfter(List<Exchange> reads, int networkMillis, int queueMillis) {
+        loop.advanceMillis((long) networkMillis + queueMillis);
+        reads.forEach(read -> read.respond(
+                createRange(1, false).setServerDelayMillis(queueMillis).setQueueDelayMillis(queueMillis)));
+    }
+
+    private void readSequentially(int count, int networkMillis, int queueMillis) {
+        for (int index = 0; index < count; index++) {
+            CompletableFuture<?> read = namespace.getAsync("key");
+            respondAfter(List.of(a.take(RANGE)), networkMillis, queueMillis);
+            getValue(read);
+        }
+    }
+
+    /** Starts a read every 50 ms, responds at once, and returns the number of batches in which they arrived. */
     private int countBatches(int readCount) {
         List<CompletableFuture<?>> reads = new ArrayList<>();
         int batchCount = 0;
         while (reads.size() < readCount || !reads.get(readCount - 1).isDone()) {
             loop.advanceMillis(50);
-            batchCount += answerBatch();
+            batchCount += respondToBatch();
             if (reads.size() < readCount) {
                 reads.add(namespace.getAsync("key"));
             }
-            batchCount += answerBatch();
+            batchCount += respondToBatch();
         }
         reads.forEach(ScriptedCluster::getValue);
         return batchCount;
     }
 
     /** Returns the number of batches that were waiting, 0 or 1. */
-    private int answerBatch() {
+    private int respondToBatch() {
         List<Exchange> batch = a.takeAll(RANGE);
-        batch.forEach(exchange -> exchange.respond(createRange(1, false)));
+        respondAfter(batch, 0, 0);
         return batch.isEmpty() ? 0 : 1;
     }
 
-    @Test
-    void singleStallDelaysNoCall() {
-        readWithDelay(0);
-        readWithDelay(1000);
-        assertThat(countBatches(20)).isEqualTo(20);
-    }
-
-    @Test
-    void repeatedStallsCauseBatchesUntilAnswersArePromptAgain() {
-        readWithDelay(0);
-        readWithDelay(250);
-        readWithDelay(250);
-        assertThat(countBatches(20)).isBetween(2, 5);
-        countBatches(400);
-        assertThat(countBatches(20)).isEqualTo(20);
-    }
-
-    @Test
-    void withoutRetransmissionsOnlyVeryLateAnswersCauseBatches() {
-        a.losesPackets = false;
-        readWithDelay(0);
-        readWithDelay(250);
-        readWithDelay(250);
-
-        assertThat(countBatches(20)).isEqualTo(20);
-
-        readWithDelay(800);
-        readWithDelay(800);
-        assertThat(countBatches(10)).isBetween(1, 5);
-
-        countBatches(5);
-        assertThat(countBatches(20)).isEqualTo(20);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, 10, 0", "false, 10, 15", "false, 20000, 4"})
-    void lateAnswerHoldsBackWritesOnlyIfPacketsAreLostOrWritesAreLarge(
-            boolean losesPackets, int valueBytes, int expectedCount) {
-        a.losesPackets = losesPackets;
-        String value = "v".repeat(valueBytes);
-        var unusedFirst = namespace.putAsync("key", value);
-        a.take(WRITE);
-        loop.advanceMillis(1100);
-
-        for (int index = 0; index < 30; index++) {
-            var unused = namespace.putAsync("key", value);
-        }
-
-        assertThat(a.takeAll(WRITE)).hasSize(expectedCount);
-    }
-
-    @Test
-    void oneLargeValueDoesNotSerializeSmallCallsToASlowNode() {
-        a.losesPackets = false;
-        var unusedLarge = namespace.putAsync("key", "v".repeat(60_000));
-        a.take(WRITE);
-        loop.advanceMillis(1100);
-        for (int index = 0; index < 6; index++) {
-            var unused = namespace.putAsync("key", "value");
-        }
-
-        assertThat(a.takeAll(WRITE)).hasSize(6);
-    }
-
-    @Test
-    void windowToASlowNodeRecoversOnceNoPacketsAreLost() {
-        var unusedFirst = namespace.getAsync("key");
-        a.take(RANGE);
-        loop.advanceMillis(1100);
-        var unusedSecond = namespace.getAsync("key");
-        assertThat(a.takeAll(RANGE)).isEmpty();
-
-        a.losesPackets = false;
-        loop.advanceMillis(1100);
-        var unusedThird = namespace.getAsync("key");
-
-        assertThat(a.takeAll(RANGE)).hasSize(2);
-    }
-
-    @Test
-    void shortQueueIsNotShedWithoutPacketLoss() {
-        a.losesPackets = false;
-        CompletableFuture<?> rejected =
-                namespace.withTimeout(Duration.ofMillis(400)).getAsync("key");
-        var unused = namespace.getAsync("key");
-        List<Exchange> reads = a.takeAll(RANGE);
-        reads.get(0).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
-        loop.advanceMillis(150);
-
-        reads.get(1).respond(createRange(1, false));
-
-        assertThat(answerBatch()).isOne();
-        getValue(rejected);
-    }
-
-    @Test
-    void queueOfLargeCallsIsShedWithoutPacketLoss() {
-        a.losesPackets = false;
-        String value = "v".repeat(400_000);
-        Namespace limited = namespace.withTimeout(Duration.ofSeconds(2));
-        var unusedFirst = limited.putAsync("key", value);
-        Exchange first = a.takeCommand(Command.BodyCase.PUT);
-        loop.advanceMillis(1200);
-        List<CompletableFuture<?>> queued = new ArrayList<>();
-        for (int index = 0; index < 5; index++) {
-            queued.add(limited.putAsync("key", value));
-        }
-        loop.runDueTasks();
-        first.respondWithRevision(1);
-
-        assertThat(a.takeAll(WRITE)).isEmpty();
-        assertThat(getError(queued.get(4))).hasMessageContaining("overloaded");
-    }
-
-    @Test
-    void lateAttemptDoesNotCancelTheDecreaseAfterARejection() {
-        a.losesPackets = false;
-        var unusedLate = namespace.getAsync("key");
-        a.take(RANGE);
-        loop.advanceMillis(600);
-        var unusedRejected = namespace.getAsync("key");
-        a.take(RANGE).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
-        loop.advanceMillis(100);
-
-        assertThat(a.takeAll(RANGE)).isEmpty();
-    }
-
-    @Test
-    void callerThatWaitsForEachAnswerIsNotDelayed() {
-        readWithDelay(0);
-        for (int readCount = 0; readCount < 5; readCount++) {
-            readWithDelay(250);
-        }
-    }
-
-    @Test
-    void longRoundTripIsNotAStall() {
-        for (int readCount = 0; readCount < 5; readCount++) {
-            readWithDelay(250);
-            loop.advanceMillis(50);
-        }
-    }
-
-    @Test
-    void callsThatWaitForABatchAreNotShedAfterALongStall() {
-        readWithDelay(0);
-        readWithDelay(250);
-        readWithDelay(6000);
-        readWithDelay(0);
-        assertThat(countBatches(40)).isPositive();
-    }
-
     private void raiseBatchIntervalAboveOneSecond() {
-        readWithDelay(0);
-        for (int stallCount = 0; stallCount < 4; stallCount++) {
-            readWithDelay(250);
-        }
+        readSequentially(1, 0, 0);
+        readSequentially(16, 250, 0);
+    }
+
+    /** Leaves the window of reads at its minimum. */
+    private void congestNode() {
+        readSequentially(1, 0, 0);
+        readSequentially(3, 0, 100);
+    }
+
+    @Test
+    void singleLostPacketDelaysNoCall() {
+        readSequentially(1, 0, 0);
+        readSequentially(1, 400, 0);
+        assertThat(countBatches(20)).isEqualTo(20);
+    }
+
+    @Test
+    void repeatedDelaysInTheNetworkCauseBatchesUntilResponsesArePromptAgain() {
+        raiseBatchIntervalAboveOneSecond();
+        assertThat(countBatches(10)).isBetween(1, 3);
+        countBatches(40);
+        assertThat(countBatches(20)).isEqualTo(20);
+    }
+
+    @Test
+    void slowNodeCausesNoBatches() {
+        readSequentially(1, 0, 0);
+        readSequentially(10, 0, 400);
+        assertThat(countBatches(20)).isEqualTo(20);
     }
 
     @Test
@@ -227,143 +111,164 @@ class CongestionTest extends ScriptedTest {
         loop.advanceMillis(50);
         CompletableFuture<?> read = namespace.withTimeout(Duration.ofSeconds(1)).getAsync("key");
         loop.advanceMillis(190);
-        assertThat(answerBatch()).isZero();
+        assertThat(respondToBatch()).isZero();
         loop.advanceMillis(20);
-        assertThat(answerBatch()).isOne();
+        assertThat(respondToBatch()).isOne();
         getValue(read);
     }
 
     @Test
-    void renewalsOfAnotherNamespaceDoNotPostponeABatch() {
+    void renewalWaitsForNoBatchAndNoWindow() {
+        cluster.openSession(namespace, 12_300);
+        cluster.renewsSessions = false;
+        raiseBatchIntervalAboveOneSecond();
+        startReads(namespace, 100);
+        loop.advanceMillis(100);
+        assertThat(a.takeAll(RANGE)).hasSize(16);
+        assertThat(a.takeAll(RENEW_SESSIONS)).hasSize(1);
+    }
+
+    @Test
+    void queueDelayInTheNodeShrinksTheWindowInProportion() {
+        readSequentially(1, 0, 0);
+        startReads(namespace, 1000);
+        respondAfter(a.takeAll(RANGE), 0, 200);
+        startReads(namespace, 1000);
+        assertThat(a.takeAll(RANGE)).hasSize(250);
+    }
+
+    @Test
+    void slowNodeStillGetsABatchOfSmallCalls() {
+        readSequentially(10, 0, 400);
+        startReads(namespace, 100);
+        assertThat(a.takeAll(RANGE)).hasSize(16);
+    }
+
+    @Test
+    void congestedNetworkGetsFewerLargeWritesThanSmallOnes() {
+        raiseBatchIntervalAboveOneSecond();
+        for (int index = 0; index < 30; index++) {
+            var unused = namespace.putAsync("key", "v".repeat(20_000));
+        }
+        assertThat(a.takeWrites()).hasSize(2);
+    }
+
+    @Test
+    void namespacesShareAFullWindowInTurn() {
         cluster.route = createRoute(2, 0).toBuilder().setNamespace("other").build();
-        Namespace other = client.getNamespace("other").withTimeout(Duration.ofMinutes(1));
-        CompletableFuture<?> first = other.getAsync("key");
-        answerBatch();
-        getValue(first);
+        Namespace other = client.getNamespace("other");
+        startReads(other, 1);
+        respondToBatch();
         cluster.route = createRoute(1, 0);
         raiseBatchIntervalAboveOneSecond();
-        cluster.openSession(namespace, 1500);
-        loop.advanceMillis(50);
+        startReads(namespace, 1000);
+        startReads(other, 1);
 
-        CompletableFuture<?> read = other.getAsync("key");
-        assertThat(answerBatch()).isZero();
-        loop.advanceMillis(2000);
-        assertThat(answerBatch()).isOne();
-        getValue(read);
+        respondAfter(a.takeAll(RANGE).subList(0, 2), 0, 0);
+
+        assertThat(a.takeAll(RANGE)).map(read -> read.request().getGroupId()).containsExactly(1L, 2L);
     }
 
     @Test
-    void recoveryFromAnEvictionDoesNotWaitForABatch() {
+    void requestCarriesItsRemainingTime() {
+        startReads(namespace.withTimeout(Duration.ofSeconds(2)), 1);
+        assertThat(a.take(RANGE).request().getTimeoutMillis()).isEqualTo(2000);
+        loop.advanceMillis(300);
+        a.kill();
+        assertThat(b.take(RANGE).request().getTimeoutMillis()).isEqualTo(1700);
+    }
+
+    @Test
+    void longQueueShedsLateCallsAndFailsNewOnesAtOnceUntilItHasDrained() {
+        congestNode();
+        Namespace limited = namespace.withTimeout(Duration.ofMillis(400));
+        List<CompletableFuture<?>> lateReads = startReads(limited, 30);
+        List<CompletableFuture<?>> laterReads = startReads(namespace, 100);
+
+        respondAfter(a.takeAll(RANGE), 0, 300);
+
+        assertThat(getError(lateReads.get(29)))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("overloaded");
+        CompletableFuture<?> refused = limited.getAsync("key");
+        loop.runDueTasks();
+        assertThat(getError(refused)).hasMessageContaining("overloaded");
+        while (respondToBatch() > 0) {}
+        laterReads.forEach(ScriptedCluster::getValue);
+        startReads(limited, 1);
+        assertThat(respondToBatch()).isOne();
+    }
+
+    @Test
+    void shortQueueIsNotShed() {
+        congestNode();
+        List<CompletableFuture<?>> reads = startReads(namespace.withTimeout(Duration.ofMillis(400)), 40);
+        respondAfter(a.takeAll(RANGE), 0, 300);
+        while (respondToBatch() > 0) {}
+        reads.forEach(ScriptedCluster::getValue);
+    }
+
+    @Test
+    void queueOfLargeCallsIsShed() {
         raiseBatchIntervalAboveOneSecond();
-        CompletableFuture<?> write = namespace.putAsync("key", "value");
-        Exchange attempt = a.takeCommand(Command.BodyCase.PUT);
-        loop.advanceMillis(50);
-        attempt.reject(FailureCode.CLIENT_EVICTED);
-        a.takeCommand(Command.BodyCase.UNREGISTER_CLIENT);
-        assertThat(write).isNotDone();
+        Namespace limited = namespace.withTimeout(Duration.ofMillis(600));
+        List<CompletableFuture<Long>> writes = Stream.generate(() -> limited.putAsync("key", "v".repeat(400_000)))
+                .limit(6)
+                .toList();
+        Exchange first = a.takeCommand(Command.BodyCase.PUT);
+        loop.advanceMillis(450);
+        first.respondWithRevision(1);
+        assertThat(a.takeWrites()).isEmpty();
+        assertThat(getError(writes.get(5))).hasMessageContaining("overloaded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3_600_000})
+    void pastStallShedsNoCall(int idleMillis) {
+        readSequentially(1, 0, 0);
+        readSequentially(1, 1500, 0);
+        loop.advanceMillis(idleMillis);
+        List<CompletableFuture<?>> reads = startReads(namespace.withTimeout(Duration.ofSeconds(2)), 10);
+        respondToBatch();
+        reads.forEach(ScriptedCluster::getValue);
     }
 
     @Test
-    void pauseAfterAnOutOfOrderWriteIsNotSilence() {
+    void pauseAfterAnOutOfOrderWriteMovesNoCall() {
         CompletableFuture<?> write = namespace.putAsync("key", "value");
         a.takeCommand(Command.BodyCase.PUT)
                 .reject(Failure.newBuilder().setCode(FailureCode.OUT_OF_ORDER).setRetryDelayMillis(1000));
         loop.advanceMillis(1100);
         a.takeCommand(Command.BodyCase.PUT).respondWithRevision(1);
         getValue(write);
-        assertThat(b.probeCount + c.probeCount).isZero();
+        assertThat(b.inbox).isEmpty();
     }
 
     @Test
-    void backlogIsShedWhileTheConnectionSendsBatches() {
-        raiseBatchIntervalAboveOneSecond();
-        Namespace limited = namespace.withTimeout(Duration.ofSeconds(1));
-        CompletableFuture<?> retried = limited.getAsync("key");
-        a.take(RANGE).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
-        loop.runDueTasks();
-        CompletableFuture<?> late = limited.getAsync("key");
-        loop.advanceMillis(600);
-        a.take(RANGE).respond(createRange(1, false));
-        getValue(retried);
-        assertThat(getError(late)).hasMessageContaining("overloaded");
-    }
-
-    @Test
-    void probeNamesTheKnownViewSoThatTheMemberCanHoldIt() {
-        cluster.route = createRoute(1, 3);
-        b.holdsProbes = true;
-        CompletableFuture<?> read = namespace.getAsync("key");
-        a.take(RANGE);
-        loop.advanceMillis(250);
-        Exchange probe = b.take(LOCATE_PRIMARY);
-        assertThat(probe.request().getKnownView().getView()).isEqualTo(3);
-        probe.respond(Response.newBuilder().setRoute(createRoute(1, 4)));
-        b.take(RANGE).respond(createRange(1, false));
-        getValue(read);
-    }
-
-    @Test
-    void lookupConnectionsBackOffWhileEveryNodeIsSilent() {
-        readWithDelay(0);
+    void connectionsBackOffWhileEveryNodeIsSilent() {
+        readSequentially(1, 0, 0);
         int initialCount = b.connectCount + c.connectCount;
         List.of(a, b, c).forEach(node -> node.silent = true);
         CompletableFuture<?> read = namespace.withTimeout(Duration.ofMinutes(1)).getAsync("key");
         loop.advanceMillis(4000);
         assertThat(b.connectCount + c.connectCount - initialCount).isBetween(1, 4);
-
         cluster.route = createRoute(1, 2);
         c.silent = false;
         loop.advanceMillis(6000);
-        List<Exchange> attempts = c.takeAll(RANGE);
-        assertThat(attempts).hasSize(1);
-        attempts.get(0).respond(createRange(1, false));
+        c.takeAll(RANGE).get(0).respond(createRange(1, false));
         getValue(read);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, 200", "false, 1700"})
-    void unansweredRenewalKeepsItsConnectionLongerWithoutPacketLoss(boolean losesPacketsLater, int delayMillis) {
-        cluster.renewsSessions = false;
-        a.losesPackets = false;
-        cluster.openSession(namespace, 12_000);
-        loop.advanceMillis(4000);
-        Exchange stalled = a.take(RENEW_SESSIONS);
-
-        loop.advanceMillis(3000);
-        assertThat(a.takeAll(RENEW_SESSIONS)).isEmpty();
-
-        a.losesPackets = losesPacketsLater;
-        loop.advanceMillis(delayMillis);
-        assertThat(a.take(RENEW_SESSIONS).link()).isNotSameAs(stalled.link());
-    }
-
     @Test
-    void renewalWithAShortTtlMovesToANewConnectionWithoutPacketLoss() {
+    void unansweredRenewalIsAlsoSentToABackupAndTheSlowNodeKeepsItsConnection() {
         cluster.renewsSessions = false;
-        a.losesPackets = false;
         cluster.openSession(namespace, 4800);
         loop.advanceMillis(1600);
         Exchange stalled = a.take(RENEW_SESSIONS);
-        loop.advanceMillis(1950);
-
-        assertThat(a.take(RENEW_SESSIONS).link()).isNotSameAs(stalled.link());
-    }
-
-    @Test
-    void unansweredRenewalMovesToANewConnectionButASlowNodeKeepsItsConnection() {
-        cluster.renewsSessions = false;
-        cluster.openSession(namespace, 12_000);
-        loop.advanceMillis(4000);
-        Exchange stalled = a.take(RENEW_SESSIONS);
-        loop.advanceMillis(1400);
-        assertThat(a.takeAll(RENEW_SESSIONS)).isEmpty();
-        loop.advanceMillis(200);
-        Exchange repeated = a.take(RENEW_SESSIONS);
-        assertThat(repeated.link()).isNotSameAs(stalled.link());
-
-        loop.advanceMillis(1900);
-        repeated.respond(createRenewal(12_000));
-        loop.advanceMillis(2500);
-        assertThat(a.take(RENEW_SESSIONS).link()).isSameAs(repeated.link());
+        loop.advanceMillis(500);
+        b.take(RENEW_SESSIONS);
+        stalled.respond(createRenewal(4800));
+        loop.advanceMillis(1100);
+        assertThat(a.take(RENEW_SESSIONS).link()).isSameAs(stalled.link());
     }
 }

@@ -7,7 +7,6 @@ import static io.viewstamp.protocol.Command.BodyCase.CAMPAIGN;
 import static io.viewstamp.protocol.Command.BodyCase.RESIGN;
 import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
 import static io.viewstamp.protocol.Request.BodyCase.WATCH_GRANTS;
-import static io.viewstamp.protocol.Request.BodyCase.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
 import java.time.Duration;
@@ -125,7 +125,7 @@ class ElectionTest extends ScriptedTest {
         Leadership leadership = winElection();
         cluster.renewsSessions = false;
         loop.advanceMillis(5000);
-        assertThat(a.takeAbandonedRequests()).containsExactly(RENEW_SESSIONS);
+
         a.take(RENEW_SESSIONS);
         failOverToB();
         b.take(RENEW_SESSIONS).respond(createRenewal(9000));
@@ -139,13 +139,15 @@ class ElectionTest extends ScriptedTest {
         loop.advanceMillis(60_000);
         a.silent = b.silent = c.silent = false;
         loop.advanceMillis(4000);
-        a.take(WATCH_GRANTS).respond(createGrant("e", 10, false));
+        List<Exchange> streams = cluster.takeFromAllNodes(WATCH_GRANTS);
+        assertThat(cluster.takeFromAllNodes(Request.BodyCase.CANCEL_STREAM)).hasSize(streams.size() - 1);
+        streams.forEach(stream -> stream.respond(createGrant("e", 10, false)));
         assertThat(session.isOpen()).isTrue();
         assertThat(leadership.isLeader()).isFalse();
 
         CompletableFuture<Leadership> next = session.campaignAsync("e", "worker");
-        a.takeCommand(RESIGN).respondWithRevision(11);
-        a.takeCommand(CAMPAIGN).respond(createResult(12, SESSION_ID, 12));
+        cluster.takeCommandFromAnyNode(RESIGN).respondWithRevision(11);
+        cluster.takeCommandFromAnyNode(CAMPAIGN).respond(createResult(12, SESSION_ID, 12));
         assertThat(getValue(next).getToken()).isEqualTo(12);
         assertThat(getValue(next).isLeader()).isTrue();
     }
@@ -156,9 +158,10 @@ class ElectionTest extends ScriptedTest {
         cluster.renewsSessions = false;
         loop.advanceMillis(9500);
         failOverToB();
-        b.takeCommand(CAMPAIGN).respond(createResult(10, SESSION_ID, 10));
+        b.takeWrites().get(0).respond(createResult(10, SESSION_ID, 10));
         assertThat(campaign).isNotDone();
-        b.take(RENEW_SESSIONS).respond(createRenewal(0));
+        List.of(b, c)
+                .forEach(node -> node.takeAll(RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(0))));
         assertThat(getError(campaign)).isInstanceOf(SessionEndedException.class);
         assertThat(getError(session.whenEnded())).isInstanceOf(SessionEndedException.class);
     }
@@ -168,12 +171,10 @@ class ElectionTest extends ScriptedTest {
         CompletableFuture<Leadership> campaign = startFirstCampaign();
         cluster.renewsSessions = false;
         loop.advanceMillis(9500);
-        // Two renewal timeouts have each replaced the connection.
-        assertThat(a.takeAbandonedRequests())
-                .containsExactly(WRITE, RENEW_SESSIONS, RENEW_SESSIONS, WRITE, WATCH_GRANTS);
-        a.takeCommand(CAMPAIGN).respond(createResult(10, SESSION_ID, 10));
+        assertThat(a.connectCount).isOne();
+        a.takeWrites().get(0).respond(createResult(10, SESSION_ID, 10));
         assertThat(campaign).isNotDone();
-        a.takeAll(RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));
+        cluster.takeFromAllNodes(RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));
         assertThat(getValue(campaign).isLeader()).isTrue();
     }
 

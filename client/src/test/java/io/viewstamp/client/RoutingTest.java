@@ -3,7 +3,6 @@ package io.viewstamp.client;
 import static io.viewstamp.client.ScriptedCluster.createRoute;
 import static io.viewstamp.client.ScriptedCluster.getError;
 import static io.viewstamp.client.ScriptedCluster.getValue;
-import static io.viewstamp.protocol.Request.BodyCase.LOCATE_PRIMARY;
 import static io.viewstamp.protocol.Request.BodyCase.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +14,6 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import java.time.Duration;
@@ -43,77 +41,54 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
-    void brokenConnectionIsFollowedByHeldProbesWithoutPolling() {
+    void brokenConnectionMovesCallsToABackupWithoutPolling() {
         startRead();
         a.take(RANGE);
-        b.holdsProbes = true;
-        c.holdsProbes = true;
         a.kill();
-        Exchange probe = b.take(LOCATE_PRIMARY);
-        loop.advanceMillis(900);
-        assertThat(List.of(b.probeCount, c.probeCount)).containsExactly(1, 1);
-        assertThat(a.connectCount).isLessThan(12);
-        probe.respond(Response.newBuilder().setRoute(createRoute(1, 1)));
+        loop.advanceMillis(400);
+        assertThat(b.probeCount + c.probeCount).isZero();
+        assertThat(c.inbox).isEmpty();
+        assertThat(a.connectCount).isOne();
         answerRead(b);
     }
 
     @Test
-    void silentPrimaryIsReplacedSoonAfterTheViewChange() {
+    void silentPrimaryIsLeftAfterAnUnansweredPing() {
         readFrom(a);
         a.silent = true;
         startRead();
-        loop.advanceMillis(249);
-        assertThat(b.probeCount).isZero();
-        loop.advanceMillis(51);
-        assertThat(b.probeCount).isBetween(1, 2);
-        cluster.route = createRoute(1, 1);
-        loop.advanceMillis(63);
+        loop.advanceMillis(49);
+        assertThat(b.inbox).isEmpty();
+        loop.advanceMillis(1);
         answerRead(b);
     }
 
     @Test
-    void slowPrimaryCausesProbesOnlyUntilItsDelayIsKnown() {
+    void pausesCauseDuplicatesOnlyUntilTheirLengthIsKnown() {
         readFrom(a);
-        CompletableFuture<Optional<Entry>> slowRead =
-                client.getNamespace(cluster.route.getNamespace()).getAsync("key");
-        Exchange exchange = a.take(RANGE);
-        loop.advanceMillis(350);
-        assertThat(b.probeCount).isPositive();
-        loop.advanceMillis(649);
-        assertThat(c.probeCount).isZero();
-        loop.advanceMillis(201);
-        assertThat(c.probeCount).isPositive();
-        exchange.respond(createRange(1, false));
-        assertThat(getValue(slowRead)).isEmpty();
-
-        int probeCount = b.probeCount + c.probeCount;
-        startRead();
-        loop.advanceMillis(1600);
-        answerRead(a);
-        assertThat(b.probeCount + c.probeCount).isEqualTo(probeCount);
-    }
-
-    @Test
-    void silenceTimeoutStaysRaisedWhileAnswersAreSlow() {
-        readFrom(a);
-        readWithDelay(240);
+        readDuringPause(240);
+        assertThat(b.takeAll(RANGE)).hasSize(1);
         for (int readCount = 0; readCount < 150; readCount++) {
-            readWithDelay(300);
+            readDuringPause(300);
         }
-        assertThat(b.probeCount + c.probeCount).isZero();
+        assertThat(b.inbox).isEmpty();
 
         for (int readCount = 0; readCount < 11; readCount++) {
-            readWithDelay(1);
+            readFrom(a);
             loop.advanceMillis(1000);
         }
-        readWithDelay(300);
-        assertThat(b.probeCount).isPositive();
+        readDuringPause(60);
+        assertThat(b.takeAll(RANGE)).hasSize(1);
+        assertThat(c.inbox).isEmpty();
     }
 
-    private void readWithDelay(int delayMillis) {
+    private void readDuringPause(int pauseMillis) {
+        a.pause();
         startRead();
-        loop.advanceMillis(delayMillis);
-        answerRead(a);
+        a.take(RANGE).respond(createRange(1, false).setServerDelayMillis(pauseMillis));
+        loop.advanceMillis(pauseMillis);
+        a.resume();
+        assertThat(lastRead).isCompleted();
     }
 
     @Test
@@ -139,6 +114,8 @@ class RoutingTest extends ScriptedTest {
     @Test
     void halfOpenConnectionIsReplacedEvenIfEveryCallTimesOutFirst() {
         readFrom(a);
+        b.kill();
+        c.kill();
         a.links.clear();
         for (int index = 0; index < 4; index++) {
             lastRead = namespace.withTimeout(Duration.ofSeconds(1)).getAsync("key");
@@ -148,39 +125,79 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
-    void slowPrimaryGetsNoDuplicateRequest() {
+    void slowPrimaryKeepsItsConnectionAndItsResponseStillCounts() {
         startRead();
         loop.advanceMillis(3000);
+        assertThat(b.takeAll(RANGE)).hasSize(1);
+        assertThat(c.takeAll(RANGE)).hasSize(1);
         answerRead(a);
+        assertThat(a.connectCount).isOne();
+        assertThat(a.pingCount).isBetween(1, 8);
+        readFrom(a);
     }
 
     @Test
     void redirectsAreFollowedOnlyToNewerRoutes() {
         startRead();
-        cluster.route = createRoute(1, 0);
-        a.take(RANGE)
-                .reject(Failure.newBuilder().setCode(FailureCode.NOT_PRIMARY).setRoute(createRoute(1, 2)));
+        a.take(RANGE).reject(createRedirect(createRoute(1, 2)));
+        answerRead(c);
+        c.announceRoute(createRoute(1, 1));
+        startRead();
         c.take(RANGE)
-                .reject(Failure.newBuilder().setCode(FailureCode.NOT_PRIMARY).setRoute(createRoute(1, 1)));
-        assertThat(c.takeAll(RANGE)).isEmpty();
-        loop.advanceMillis(10);
-        assertThat(b.takeAll(RANGE)).isEmpty();
-        c.take(RANGE)
-                .reject(Failure.newBuilder()
-                        .setCode(FailureCode.NOT_PRIMARY)
-                        .setRoute(createRoute(1, 1).toBuilder().setEpoch(1)));
+                .reject(createRedirect(createRoute(1, 1).toBuilder().setEpoch(1).build()));
+        answerRead(c);
+        readUntilServedBy(b, c);
+    }
+
+    private static Failure.Builder createRedirect(Route route) {
+        return Failure.newBuilder().setCode(FailureCode.NOT_PRIMARY).setRoute(route);
+    }
+
+    private void readUntilServedBy(ScriptedCluster.Node primary, ScriptedCluster.Node backup) {
+        loop.advanceMillis(4000);
+        readFrom(backup);
+        readFrom(primary);
+    }
+
+    @Test
+    void workingMemberIsLeftOnlyAfterTheNewPrimaryHasAnsweredTheHandshake() {
+        readFrom(a);
+        loop.advanceMillis(6000);
+        b.pause();
+        a.announceRoute(createRoute(1, 1));
+        while (b.links.isEmpty()) {
+            readFrom(a);
+            loop.advanceMillis(100);
+        }
+        readFrom(a);
+        b.resume();
+        readFrom(b);
+    }
+
+    @Test
+    void noticeOfABackupMovesTheCallsOfAPrimaryThatStillAnswersPings() {
+        readFrom(a);
+        loop.advanceMillis(20_000);
+        readFrom(a);
+        startRead();
+        a.take(RANGE);
+        b.announceRoute(createRoute(1, 1));
         answerRead(b);
     }
 
     @Test
-    void viewThatNeverFormsDoesNotHideTheServingPrimary() {
+    void viewThatNeverFormsDoesNotHideTheServingPrimaryOfTheFirstRelease() {
+        a.featureLevel = b.featureLevel = 0;
         startRead();
+        Exchange first = a.take(RANGE);
         c.silent = true;
-        a.take(RANGE)
-                .reject(Failure.newBuilder().setCode(FailureCode.NOT_PRIMARY).setRoute(createRoute(1, 5)));
-        cluster.route = createRoute(1, 1);
-        loop.advanceMillis(1400);
+        first.reject(createRedirect(createRoute(1, 5)));
+        for (int step = 0; step < 140 && b.inbox.isEmpty(); step++) {
+            loop.advanceMillis(10);
+            a.takeAll(RANGE).forEach(read -> read.reject(createRedirect(createRoute(1, 5))));
+        }
         answerRead(b);
+        readFrom(b);
     }
 
     @Test
@@ -191,7 +208,9 @@ class RoutingTest extends ScriptedTest {
                 .removeMembers(2)
                 .build();
         a.kill();
-        readFrom(c);
+        startRead();
+        b.take(RANGE).reject(createRedirect(cluster.route));
+        answerRead(c);
     }
 
     @Test
@@ -207,81 +226,6 @@ class RoutingTest extends ScriptedTest {
         loop.advanceMillis(10);
         assertThat(a.takeAll(RANGE).size()).isBetween(1, 50);
         assertThat(b.probeCount).isZero();
-    }
-
-    @Test
-    void heldBackCallFailsWhenNoAnswerCouldBeInTime() {
-        Namespace limited = namespace.withTimeout(Duration.ofMillis(400));
-        CompletableFuture<Optional<Entry>> rejected = limited.getAsync("key");
-        startRead();
-        List<Exchange> reads = a.takeAll(RANGE);
-        reads.get(0).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
-        // The window is now one call, and the other read holds it.
-        loop.advanceMillis(150);
-        assertThat(rejected).isNotDone();
-        reads.get(1).respond(createRange(1, false, createKeyValue("key", 1)));
-        assertThat(getError(rejected)).isInstanceOf(UnavailableException.class).hasMessageContaining("overloaded");
-        assertThat(a.takeAll(RANGE)).isEmpty();
-    }
-
-    @Test
-    void delayedAttemptHoldsBackFurtherCalls() {
-        for (int index = 0; index < 20; index++) {
-            startRead();
-        }
-        List<Exchange> delayed = a.takeAll(RANGE);
-        loop.advanceMillis(600);
-        for (int index = 0; index < 100; index++) {
-            startRead();
-        }
-        assertThat(a.takeAll(RANGE)).isEmpty();
-
-        delayed.forEach(read -> read.respond(createRange(1, false, createKeyValue("key", 1))));
-        assertThat(a.takeAll(RANGE)).hasSize(10);
-    }
-
-    @Test
-    void reconnectionToASilentPrimaryResendsOneCallAtATime() {
-        for (int index = 0; index < 20; index++) {
-            startRead();
-        }
-        assertThat(a.takeAll(RANGE)).hasSize(20);
-        loop.advanceMillis(1_100);
-        startRead();
-        loop.runDueTasks();
-
-        a.dropConnections();
-        loop.advanceMillis(20);
-        assertThat(a.takeAll(RANGE)).hasSize(1);
-    }
-
-    @Test
-    void queueThatShedsCallsFailsNewOnesAtOnceUntilItHasDrained() {
-        Namespace limited = namespace.withTimeout(Duration.ofMillis(400));
-        startRead();
-        a.takeAll(RANGE).get(0).reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED));
-        CompletableFuture<Optional<Entry>> late = limited.getAsync("key");
-        for (int index = 0; index < 4; index++) {
-            startRead();
-        }
-        loop.advanceMillis(200);
-        answerPendingReads();
-        assertThat(getError(late)).isInstanceOf(UnavailableException.class);
-
-        CompletableFuture<Optional<Entry>> refused = limited.getAsync("key");
-        loop.runDueTasks();
-        assertThat(getError(refused)).hasMessageContaining("overloaded");
-        CompletableFuture<Optional<Entry>> longerTimeout = namespace.getAsync("key");
-        for (int round = 0; round < 5; round++) {
-            answerPendingReads();
-        }
-        assertThat(longerTimeout).isCompleted();
-        lastRead = limited.getAsync("key");
-        answerRead(a);
-    }
-
-    private void answerPendingReads() {
-        a.takeAll(RANGE).forEach(read -> read.respond(createRange(1, false, createKeyValue("key", 1))));
     }
 
     @Test

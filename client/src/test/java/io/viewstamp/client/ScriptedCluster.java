@@ -9,6 +9,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.RenewSessionsResponse;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * Nodes a, b and c behind a fake transport. They answer handshakes, pings, look-ups and registrations by themselves;
@@ -100,6 +102,21 @@ final class ScriptedCluster implements Transport {
         return future.join();
     }
 
+    List<Exchange> takeFromAllNodes(Request.BodyCase body) {
+        return Stream.of(a, b, c).flatMap(node -> node.takeAll(body).stream()).toList();
+    }
+
+    /** Takes all attempts of one write, and returns the first. */
+    Exchange takeCommandFromAnyNode(Command.BodyCase body) {
+        List<Exchange> attempts = takeFromAllNodes(Request.BodyCase.WRITE);
+        assertThat(attempts.stream()
+                        .map(attempt -> attempt.request().getWrite())
+                        .distinct())
+                .hasSize(1);
+        assertThat(attempts.get(0).getCommand().getBodyCase()).isEqualTo(body);
+        return attempts.get(0);
+    }
+
     ClientBuilder createBuilder() {
         return ViewstampClient.builder()
                 .endpoints("a:1,b:1,c:1")
@@ -140,19 +157,37 @@ final class ScriptedCluster implements Transport {
         int connectCount;
         int probeCount;
         boolean killed;
-        boolean losesPackets = true;
 
         /** Drops everything, as a pause or a partition does. */
         boolean silent;
 
-        /** Leaves locate_primary in the inbox, as during a view change. */
-        boolean holdsProbes;
+        /** Responds to nothing until {@link #resume}. */
+        private List<Runnable> heldResponses;
+
+        int featureLevel = FeatureLevel.CURRENT;
+        int pingCount;
 
         /** Overrides the cluster's route. */
         Route ownRoute;
 
         Node(String name) {
             this.name = name;
+        }
+
+        void pause() {
+            heldResponses = new ArrayList<>();
+        }
+
+        void resume() {
+            heldResponses.forEach(loop::execute);
+            heldResponses = null;
+            loop.runDueTasks();
+        }
+
+        void announceRoute(Route newRoute) {
+            links.forEach(link ->
+                    link.deliver(Response.newBuilder().setRouteChange(newRoute).build()));
+            loop.runDueTasks();
         }
 
         void kill() {
@@ -165,17 +200,6 @@ final class ScriptedCluster implements Transport {
             List.copyOf(links).forEach(link -> loop.execute(() -> link.listener.onClosed("connection reset")));
             links.clear();
             loop.runDueTasks();
-        }
-
-        /** Removes the requests whose connection the client has replaced, and returns their types. */
-        List<Request.BodyCase> takeAbandonedRequests() {
-            List<Exchange> abandoned = inbox.stream()
-                    .filter(exchange -> !links.contains(exchange.link()))
-                    .toList();
-            inbox.removeAll(abandoned);
-            return abandoned.stream()
-                    .map(exchange -> exchange.request().getBodyCase())
-                    .toList();
         }
 
         List<Exchange> takeAll(Request.BodyCase body) {
@@ -207,8 +231,14 @@ final class ScriptedCluster implements Transport {
             Route known = ownRoute != null ? ownRoute : route;
             probeCount += request.hasLocatePrimary() ? 1 : 0;
             if (request.hasPing()) {
+                pingCount++;
                 return Response.newBuilder().setPing(Empty.getDefaultInstance());
-            } else if (request.hasResolve() || (request.hasLocatePrimary() && !holdsProbes)) {
+            } else if (known != null
+                    && known.getNamespace().equals(NAMESPACE)
+                    && request.getGroupId() != 0
+                    && request.getGroupId() < known.getGroupId()) {
+                return Response.newBuilder().setFailure(Failure.newBuilder().setCode(FailureCode.NAMESPACE_NOT_FOUND));
+            } else if (request.hasResolve() || request.hasLocatePrimary()) {
                 return known != null
                         ? Response.newBuilder().setRoute(known)
                         : Response.newBuilder()
@@ -250,13 +280,9 @@ final class ScriptedCluster implements Transport {
                 deliver(HelloReply.newBuilder()
                         .setProtocolVersion(Limits.PROTOCOL_VERSION)
                         .setClusterId(node.clusterId)
+                        .setFeatureLevel(node.featureLevel)
                         .build());
             }
-        }
-
-        @Override
-        public boolean pollPacketLoss() {
-            return node.losesPackets;
         }
 
         @Override
@@ -265,7 +291,12 @@ final class ScriptedCluster implements Transport {
         }
 
         private void deliver(MessageLite message) {
-            loop.execute(() -> listener.onFrame(ByteBuffer.wrap(message.toByteArray())));
+            Runnable delivery = () -> listener.onFrame(ByteBuffer.wrap(message.toByteArray()));
+            if (node.heldResponses == null) {
+                loop.execute(delivery);
+            } else {
+                node.heldResponses.add(delivery);
+            }
         }
     }
 }

@@ -99,14 +99,9 @@ class ShardSetTest extends ScriptedTest implements ShardListener {
         cluster.renewsSessions = false;
         loop.advanceMillis(8100);
         assertThat(calls).containsExactly("acquired 2 10", "released 2");
-        // Two renewal timeouts have each replaced the connection.
-        assertThat(a.takeAbandonedRequests())
-                .containsExactly(
-                        Request.BodyCase.RENEW_SESSIONS,
-                        Request.BodyCase.RENEW_SESSIONS,
-                        Request.BodyCase.WATCH_GRANTS);
+        assertThat(a.connectCount).isOne();
         a.takeCommand(RESIGN).respondWithRevision(11);
-        a.take(Request.BodyCase.WATCH_GRANTS).respond(createGrant("s/2", 11, false));
+        grants.respond(createGrant("s/2", 11, false));
         assertThat(calls).containsExactly("acquired 2 10", "released 2");
         a.takeAll(Request.BodyCase.RENEW_SESSIONS).forEach(renewal -> renewal.respond(createRenewal(9000)));
         assertThat(calls).containsExactly("acquired 2 10", "released 2", "acquired 2 11");

@@ -21,12 +21,8 @@ class StandbyConnectionTest extends ScriptedTest {
 
     private void failOverAndRead() {
         failOverToB();
-        for (int index = 0; index < 3; index++) {
-            CompletableFuture<?> read = namespace.getAsync("key");
-            b.take(RANGE).respond(createRange(1, false));
-            getValue(read);
-            loop.advanceMillis(50);
-        }
+        readEverySecond(namespace, b, 1);
+        b.announceRoute(cluster.route);
     }
 
     @Test
@@ -61,21 +57,15 @@ class StandbyConnectionTest extends ScriptedTest {
     }
 
     @Test
-    void silentStandbyConnectionIsClosedAndDelaysNoLaterCall() {
+    void silentStandbyConnectionIsReplacedByOneToAnotherMember() {
         readEverySecond(namespace, a, 26);
         b.silent = true;
         readEverySecond(namespace, a, 50);
         assertThat(b.links).isEmpty();
-        int connectCount = b.connectCount;
-        for (int index = 0; index < 200 && b.connectCount < connectCount + 3; index++) {
-            readEverySecond(namespace, a, 1);
-        }
-        assertThat(b.connectCount).isEqualTo(connectCount + 3);
-        // Lets the handshake time out.
-        readEverySecond(namespace, a, 4);
-
-        b.silent = false;
-        failOverAndRead();
+        readEverySecond(namespace, a, 20);
+        assertThat(c.links).hasSize(1);
+        failOverToB();
+        readEverySecond(namespace, c, 1);
     }
 
     @Test
@@ -89,9 +79,9 @@ class StandbyConnectionTest extends ScriptedTest {
     }
 
     @Test
-    void searchWidensInTheNextRoundIfTheSuccessorFailsWhileItHoldsAProbe() {
+    void thirdMemberIsUsedIfTheSuccessorFailsToo() {
         readEverySecond(namespace, a, 26);
-        b.holdsProbes = true;
+
         a.kill();
         CompletableFuture<?> read = namespace.getAsync("key");
         loop.advanceMillis(20);
@@ -104,17 +94,11 @@ class StandbyConnectionTest extends ScriptedTest {
     }
 
     @Test
-    void primaryThatRefusesConnectionsIsDialedTwiceASecond() {
+    void failedPrimaryIsDialedRarelyWhileABackupServes() {
         readEverySecond(namespace, a, 1);
         int connectCount = a.connectCount;
         a.kill();
-        CompletableFuture<?> read = namespace.getAsync("key");
-        loop.advanceMillis(450);
-        assertThat(a.connectCount).isEqualTo(connectCount + 1);
-
-        a.killed = false;
-        loop.advanceMillis(100);
-        a.take(RANGE).respond(createRange(1, false));
-        getValue(read);
+        readEverySecond(namespace, b, 20);
+        assertThat(a.connectCount - connectCount).isBetween(4, 12);
     }
 }

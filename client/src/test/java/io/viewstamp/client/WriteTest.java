@@ -81,8 +81,7 @@ class WriteTest extends ScriptedTest {
     void afterAnUnknownAttemptOnlyTheExecutedResultIsDefinite() {
         List<CompletableFuture<Long>> futures = startPuts(2);
         a.takeWrites().forEach(write -> write.reject(FailureCode.OUTCOME_UNKNOWN));
-        loop.advanceMillis(10);
-        List<Exchange> retries = a.takeWrites();
+        List<Exchange> retries = b.takeWrites();
         retries.get(0).reject(FailureCode.FENCED);
         retries.get(1).reject(FailureCode.PERMISSION_DENIED);
         assertThat(getError(futures.get(0))).isInstanceOf(FencedException.class);

@@ -9,8 +9,8 @@ import io.viewstamp.statemachine.NamespaceOptions;
  * @param maxConcurrentCheckpoints per replica loop
  * @param bulkBytesPerSecond the rate limit of state transfer, per replica loop and receiving node
  * @param maxPeerQueueBytes buffered messages per peer connection, beyond which messages are dropped
- * @param maxOpenRequests per replica loop; a request counts once more for each 2 KiB of its size. Each connection may also
- *     have 1/512 as many small requests open, and all connections four times as many.
+ * @param maxOpenRequests per replica loop; a request counts once more for each 2 KiB of its size. Beyond it, only
+ *     connections with few requests are admitted, and renewals.
  * @param maxParkMillis how long a request waits for a local replica that is between primaries
  * @param historyBudgetBytes the history of all busy groups of the node; each keeps its minimum in any case
  */
@@ -30,7 +30,7 @@ public record NodeOptions(
             1,
             200L * 1024 * 1024,
             32 * 1024 * 1024,
-            8192,
+            16_384,
             500,
             Runtime.getRuntime().maxMemory() / 12);
 

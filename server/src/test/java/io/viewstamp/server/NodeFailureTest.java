@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.HelloReply;
-import io.viewstamp.protocol.KnownView;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -63,18 +62,13 @@ class NodeFailureTest {
     }
 
     @Test
-    void probeWithTheCurrentViewIsHeldForALimitedTime() throws IOException {
+    void backupNamesTheNextPrimary() throws IOException {
         TestNode primary = cluster.findPrimary();
         Request.Builder probe =
                 Request.newBuilder().setGroupId(cluster.groupId).setLocatePrimary(Empty.getDefaultInstance());
         try (WireConnection connection =
                 WireConnection.openClient(cluster.findBackups().getFirst().port)) {
             Route known = connection.call(probe).getRoute();
-            probe.setKnownView(KnownView.newBuilder().setEpoch(known.getEpoch()).setView(known.getView()));
-            long heldId = connection.sendRequest(probe);
-            long laterId = connection.sendRequest(probe.clone().clearKnownView());
-            assertThat(connection.readResponse().getId()).isEqualTo(laterId);
-            assertThat(connection.readResponse().getId()).isEqualTo(heldId);
 
             primary.stop();
             waitUntil("a probe names the next primary", () -> {

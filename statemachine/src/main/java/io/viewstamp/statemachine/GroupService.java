@@ -44,7 +44,7 @@ public interface GroupService {
     /** Returns the highest feature level that this replica has executed or, as the primary, appended. */
     int getFeatureLevel();
 
-    /** Handles a request addressed to this group; called only while serving. Invalid input gets a failure. */
+    /** Handles a request addressed to this group; only while serving if it {@link #needsPrimary}. Invalid input gets a failure. */
     void handle(Request request, Caller caller);
 
     /** Ends the streams of a closed connection. */
@@ -53,7 +53,7 @@ public interface GroupService {
     /** Resumes the streams that paused while {@link Caller#isWritable} was false. */
     void onCallerWritable(Caller caller);
 
-    /** Runs timers; called about every 20 ms while serving. */
+    /** Runs timers; called about every 20 ms. */
     void tick();
 
     /** Captures the state, in time independent of the number of keys. Call it through {@link #runAfterApplied}. */

@@ -35,10 +35,10 @@ public interface ServiceContext {
         confirmPrimary(action);
     }
 
-    /** Runs {@code action} at the end of this iteration of the event loop, before its output is sent, if still serving. */
+    /** Runs {@code action} at the end of this iteration of the event loop, before its output is sent. */
     void runAtIterationEnd(Runnable action);
 
-    /** Runs {@code action} after the event loop has served its connections once more, if still serving. */
+    /** Runs {@code action} after the event loop has served its connections once more. */
     void runInNextIteration(Runnable action);
 
     /** As {@link #runInNextIteration}, but in any status of the replica, unless its service has been replaced. */

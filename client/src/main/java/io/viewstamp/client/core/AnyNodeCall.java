@@ -9,11 +9,10 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A request that any node can answer. Tries one node at a time until it has a result or its deadline passes. */
-abstract class AnyNodeCall implements RequestTable.Receiver {
+abstract class AnyNodeCall {
     private static final long INITIAL_ATTEMPT_TIMEOUT_NANOS = 200 * MILLISECOND_NANOS;
     private static final long MAX_ATTEMPT_TIMEOUT_NANOS = 4 * SECOND_NANOS;
     private static final long INITIAL_RETRY_DELAY_NANOS = 20 * MILLISECOND_NANOS;
@@ -31,7 +30,7 @@ abstract class AnyNodeCall implements RequestTable.Receiver {
     private int refusalCount;
 
     private @Nullable NodeConnection connection;
-    private long requestId;
+    private @Nullable OpenRequest attempt;
     private long nextAttemptNanos;
     private boolean outcomeUnknown;
     private boolean finished;
@@ -140,15 +139,13 @@ abstract class AnyNodeCall implements RequestTable.Receiver {
         }
     }
 
-    @Override
-    public final void onResponse(Response response, long nowNanos) {
-        Objects.requireNonNull(connection).releaseRequest(requestId);
-        requestId = 0;
+    private void onResponse(Response response, long nowNanos) {
+        attempt = null;
         refusalCount = 0;
         Failure failure = response.getFailure();
         if (isTemporary(failure.getCode())) {
             outcomeUnknown |= changesState() && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
-            long delayNanos = Integer.toUnsignedLong(failure.getRetryDelayMillis()) * MILLISECOND_NANOS;
+            long delayNanos = Durations.fromUnsignedMillis(failure.getRetryDelayMillis());
             retry(failure.getMessage(), Math.max(delayNanos, INITIAL_RETRY_DELAY_NANOS), nowNanos);
         } else {
             handleResponse(response, nowNanos);
@@ -164,7 +161,10 @@ abstract class AnyNodeCall implements RequestTable.Receiver {
 
     private void sendIfConnected(NodeConnection target, long nowNanos) {
         if (target.ensureConnected(nowNanos)) {
-            requestId = target.sendRequest(createRequest(nowNanos), this, nowNanos);
+            attempt = OpenRequest.create(
+                    isAnsweredImmediately() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING,
+                    this::onResponse);
+            target.sendRequest(createRequest(nowNanos), attempt, nowNanos);
             if (!isAnsweredImmediately()) {
                 nextAttemptNanos = NEVER;
             }
@@ -172,11 +172,12 @@ abstract class AnyNodeCall implements RequestTable.Receiver {
     }
 
     private void endAttempt() {
-        if (connection != null && requestId != 0) {
-            connection.releaseRequest(requestId);
+        if (connection != null && attempt != null) {
+            connection.releaseRequest(attempt);
+            connection.sendPing(core.getNowNanos());
             outcomeUnknown |= changesState();
         }
         connection = null;
-        requestId = 0;
+        attempt = null;
     }
 }

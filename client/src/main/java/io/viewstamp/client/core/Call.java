@@ -2,12 +2,11 @@ package io.viewstamp.client.core;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Response;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One operation on a namespace with all its attempts. It is also its own queue node, loop task and receiver. */
-public final class Call implements Runnable, RequestTable.Receiver {
+/** One operation on a namespace with all its attempts. It is also its own queue node and loop task. */
+public final class Call implements Runnable {
     enum Kind {
         READ,
         RENEWAL,
@@ -31,15 +30,15 @@ public final class Call implements Runnable, RequestTable.Receiver {
     /** True if the call counts toward the client's limit of pending calls. */
     boolean admitted;
 
-    /** When the call entered its queue, and the queue's count of successes at that time. */
     long queuedNanos;
 
-    long successCountWhenQueued;
+    /** The attempt that the call waits for; null while the call waits to be sent. */
+    @Nullable
+    Attempt attempt;
 
-    /** The id of the attempt in flight, or 0. */
-    long requestId;
-    /** The start of the latest attempt. */
-    long sentNanos;
+    /** The latest of the attempts without a response, which are linked to each other. */
+    @Nullable
+    Attempt openAttempts;
 
     /** The exactly-once number of a write; 0 before its first attempt under the current client id. */
     long requestNumber;
@@ -125,8 +124,21 @@ public final class Call implements Runnable, RequestTable.Receiver {
         start();
     }
 
-    @Override
-    public void onResponse(Response response, long nowNanos) {
-        channel.onResponse(this, response, nowNanos);
+    /** Returns true if a write that ends now, without a result, may be applied. */
+    boolean mayBeApplied() {
+        return outcomeUnknown || (kind == Kind.WRITE && openAttempts != null);
+    }
+
+    /** Stops waiting for the response to {@code closed}. */
+    void closeAttempt(Attempt closed) {
+        closed.call = null;
+        if (openAttempts == closed) {
+            openAttempts = closed.previous;
+        }
+        for (Attempt open = openAttempts; open != null; open = open.previous) {
+            if (open.previous == closed) {
+                open.previous = closed.previous;
+            }
+        }
     }
 }

@@ -1,20 +1,24 @@
 package io.viewstamp.client.core;
 
 import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls in send order, linked through their own fields, with flow control: a {@link SendWindow} limits the calls in
- * flight, and OVERLOADED also pauses the queue.
+ * Calls in send order, linked through their own fields. A {@link CongestionWindow} limits those in flight by their delay in
+ * the node's queue, and a refusal as overloaded also pauses the queue.
  */
 final class CallQueue {
+    private static final long TARGET_QUEUE_DELAY_NANOS = 50 * MILLISECOND_NANOS;
     private static final long INITIAL_OVERLOAD_DELAY_NANOS = 5 * MILLISECOND_NANOS;
     private static final long MAX_OVERLOAD_DELAY_NANOS = 500 * MILLISECOND_NANOS;
 
+    private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
     private @Nullable Call head;
     private @Nullable Call tail;
 
@@ -23,28 +27,25 @@ final class CallQueue {
 
     private int callCount;
     private int inFlightCount;
-    private SendWindow window = new SendWindow();
     private int overloadCount;
     private long pausedUntilNanos;
-    /** A slowly decaying maximum of the durations of successful attempts. */
-    private long roundTripNanos;
 
-    private long successCount;
-    /** The mean time between successes; 0 unless the queue has shed a call since it last had no unsent one. */
+    /** The mean time between responses; 0 unless the queue has shed a call since it last had no unsent one. */
     private long serviceIntervalNanos;
+
+    private long lastResponseNanos;
 
     @Nullable
     Call getHead() {
         return head;
     }
 
-    @Nullable
-    Call getNextUnsent() {
-        return nextUnsent;
-    }
-
     boolean isEmpty() {
         return head == null;
+    }
+
+    boolean hasUnsentCalls() {
+        return nextUnsent != null;
     }
 
     int getInFlightCount() {
@@ -54,7 +55,6 @@ final class CallQueue {
     void add(Call call, long nowNanos) {
         callCount++;
         call.queuedNanos = nowNanos;
-        call.successCountWhenQueued = successCount;
         call.queue = this;
         call.previous = tail;
         if (tail == null) {
@@ -63,18 +63,15 @@ final class CallQueue {
             tail.next = call;
         }
         tail = call;
-        if (call.requestId != 0) {
-            inFlightCount++;
-        } else if (nextUnsent == null) {
+        if (nextUnsent == null) {
             nextUnsent = call;
+            serviceIntervalNanos = 0;
         }
     }
 
+    /** Requires that the call is not in flight. */
     void remove(Call call) {
         callCount--;
-        if (call.requestId != 0) {
-            inFlightCount--;
-        }
         if (nextUnsent == call) {
             nextUnsent = call.next;
         }
@@ -95,14 +92,8 @@ final class CallQueue {
 
     /** Returns the next call that flow control permits, or null. Requests a wake-up for the end of a pause. */
     @Nullable
-    Call peekSendable(ClientCore core, @Nullable NodeConnection primary, long nowNanos) {
-        if (nextUnsent == null) {
-            return null;
-        }
-        if (primary != null && head != null && head.requestId != 0) {
-            window.checkDelay(head.sentNanos, inFlightCount, primary.getLossDetector(), nowNanos);
-        }
-        if (!window.hasCapacity(inFlightCount)) {
+    Call peekSendable(ClientCore core, long nowNanos) {
+        if (nextUnsent == null || inFlightCount + 1 > window.getSize(nowNanos)) {
             return null;
         }
         if (nowNanos < pausedUntilNanos) {
@@ -112,37 +103,22 @@ final class CallQueue {
         return nextUnsent;
     }
 
-    void markSent(Call call, long requestId, long nowNanos) {
-        call.requestId = requestId;
-        call.sentNanos = nowNanos;
+    void markSent(Call call, Attempt attempt) {
+        attempt.previous = call.openAttempts;
+        attempt.member.addCall(attempt.sentNanos);
+        call.openAttempts = attempt;
+        call.attempt = attempt;
         inFlightCount++;
         nextUnsent = call.next;
-        if (nextUnsent == null) {
-            serviceIntervalNanos = 0;
-        } else if (serviceIntervalNanos != 0) {
-            measureServiceInterval(call, nowNanos);
+    }
+
+    /** The call no longer waits for its latest attempt, if it did. */
+    void markNotInFlight(Call call) {
+        if (call.attempt != null) {
+            call.attempt.member.removeCall();
+            call.attempt = null;
+            inFlightCount--;
         }
-    }
-
-    private void measureServiceInterval(Call call, long nowNanos) {
-        if (successCount > call.successCountWhenQueued) {
-            serviceIntervalNanos = (nowNanos - call.queuedNanos) / (successCount - call.successCountWhenQueued);
-        }
-    }
-
-    /**
-     * Returns true if the queue already sheds calls, and a new one would spend over a quarter of its timeout in it. Failing
-     * it at once costs no goodput, and the application does not hold a whole timeout's calls in memory.
-     */
-    boolean isTooLongFor(Call call, long nowNanos) {
-        return serviceIntervalNanos != 0
-                && nextUnsent != null
-                && (callCount - inFlightCount) * serviceIntervalNanos > (call.deadlineNanos - nowNanos) / 4;
-    }
-
-    void markAttemptEnded(Call call) {
-        call.requestId = 0;
-        inFlightCount--;
     }
 
     /** Makes every call unsent again. */
@@ -151,59 +127,64 @@ final class CallQueue {
             throw new IllegalStateException("cannot rewind with inFlightCount=" + inFlightCount);
         }
         nextUnsent = head;
+        serviceIntervalNanos = 0;
+    }
+
+    void recordResult(Attempt attempt, Response response, long nowNanos) {
+        overloadCount = 0;
+        window.recordDelay(
+                Durations.fromUnsignedMillis(response.getQueueDelayMillis()),
+                attempt.sentNanos,
+                inFlightCount,
+                nowNanos);
+    }
+
+    /** All refusals during one pause count as one. */
+    void recordOverload(ClientCore core, Failure failure, long nowNanos) {
+        if (nowNanos >= pausedUntilNanos) {
+
+            pausedUntilNanos = nowNanos
+                    + Durations.fromUnsignedMillis(failure.getRetryDelayMillis())
+                    + core.computeBackoffNanos(INITIAL_OVERLOAD_DELAY_NANOS, overloadCount++, MAX_OVERLOAD_DELAY_NANOS);
+            window.decreaseSize(Math.max(1, inFlightCount / 2), pausedUntilNanos);
+        }
     }
 
     /**
-     * Returns the next unsent calls whose deadline is less than two round trips away. In a queue that stays longer
-     * than its timeout, every call would otherwise be sent just before its deadline, and no answer would be in time.
-     * The calls of a short queue are kept, because they succeed if the node's stall has ended.
+     * Called after each response. Returns the next unsent calls whose deadline is less than two round trips away. In a queue
+     * that stays longer than its timeout, every call would otherwise be sent just before its deadline, and no response
+     * would be in time. The calls of a short queue are kept, because they succeed if the node's stall has ended.
      */
-    List<Call> listLateCalls(@Nullable NodeConnection primary, long nowNanos) {
-        long minDeadlineNanos = nowNanos + 2 * roundTripNanos;
-        if (nextUnsent == null
-                || nextUnsent.deadlineNanos >= minDeadlineNanos
-                // Dropping this write would leave a gap in the request numbers.
-                || (nextUnsent.requestNumber != 0 && nextUnsent != head)
-                || (primary != null && primary.getLossDetector().isShortQueue(callCount, nowNanos))) {
+    List<Call> listLateCalls(long roundTripNanos, long nowNanos) {
+        int maxKeptCount = 2 * (inFlightCount + 1);
+        if (nextUnsent == null || callCount - inFlightCount <= maxKeptCount) {
             return List.of();
         }
-        if (window.isCongested(nowNanos)) {
-            measureServiceInterval(nextUnsent, nowNanos);
+        List<Call> calls = new ArrayList<>(0);
+        // Dropping a numbered write other than the first would leave a gap in the request numbers.
+        if (nextUnsent.requestNumber == 0 || nextUnsent == head) {
+            for (Call call = nextUnsent;
+                    call != null && call.deadlineNanos < nowNanos + 2 * roundTripNanos;
+                    call = call.next) {
+                calls.add(call);
+            }
         }
-        List<Call> calls = new ArrayList<>();
-        for (Call call = nextUnsent; call != null && call.deadlineNanos < minDeadlineNanos; call = call.next) {
-            calls.add(call);
+        if (serviceIntervalNanos != 0 || !calls.isEmpty()) {
+            serviceIntervalNanos = 1 + roundTripNanos / (inFlightCount + 1);
+            lastResponseNanos = nowNanos;
         }
         return calls;
     }
 
-    void recordSuccess(Call call, long nowNanos) {
-        roundTripNanos = Math.max(nowNanos - call.sentNanos, roundTripNanos - roundTripNanos / 16);
-        overloadCount = 0;
-        successCount++;
-        window.recordSuccess(call.sentNanos, nowNanos);
-    }
-
-    /** All rejections during one pause count as one. */
-    void recordOverload(ClientCore core, Failure failure, long nowNanos) {
-        if (nowNanos >= pausedUntilNanos) {
-            window.recordRejection(inFlightCount, nowNanos);
-            pausedUntilNanos = nowNanos
-                    + Integer.toUnsignedLong(failure.getRetryDelayMillis()) * MILLISECOND_NANOS
-                    + core.computeBackoffNanos(INITIAL_OVERLOAD_DELAY_NANOS, overloadCount++, MAX_OVERLOAD_DELAY_NANOS);
-        }
-    }
-
-    void resetWindow() {
-        window = new SendWindow();
-    }
-
-    /** Keeps the window: a connection may have failed because of congestion, which resending everything would renew. */
-    void resetFlowControl() {
-        serviceIntervalNanos = 0;
-        overloadCount = 0;
-        pausedUntilNanos = 0;
-        roundTripNanos = 0;
+    /**
+     * Returns true if the queue already sheds calls, and a new one would spend over a quarter of its timeout in it. Failing
+     * it at once costs no goodput, and the application does not hold a whole timeout's calls in memory.
+     */
+    boolean exceedsQueueDelayLimit(Call call, long nowNanos) {
+        return serviceIntervalNanos != 0
+                && nextUnsent != null
+                && nowNanos - lastResponseNanos < SECOND_NANOS
+                && (callCount - inFlightCount) * serviceIntervalNanos > (call.deadlineNanos - nowNanos) / 4;
     }
 
     void collectCalls(List<Call> calls) {

@@ -1,10 +1,10 @@
 package io.viewstamp.client.core;
 
-import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.Transport;
+import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,11 +19,6 @@ import java.util.random.RandomGenerator;
 
 /** What all namespaces of one client share: the connections, the pinned cluster id and the single timer. */
 public final class ClientCore {
-    /** Above the cost of one lost packet, and below the time that nodes need to detect a silent primary. */
-    private static final long SILENCE_TIMEOUT_NANOS = 250 * MILLISECOND_NANOS;
-
-    private static final long MAX_SILENCE_TIMEOUT_NANOS = 2 * SECOND_NANOS;
-    private static final long RAISED_SILENCE_PERIOD_NANOS = 10 * SECOND_NANOS;
 
     /** Above this count, entries of unused addresses are discarded. */
     private static final int MAX_REMEMBERED_ADDRESSES = 1024;
@@ -45,8 +40,7 @@ public final class ClientCore {
     private final Alarm alarm;
     private long clusterId;
     private long nextSweepNanos;
-    private long silenceRaisedUntilNanos;
-    private long raisedSilenceTimeoutNanos;
+
     private boolean closed;
 
     public ClientCore(ClientSettings settings, ClientLoop loop, Transport transport, RandomGenerator random) {
@@ -120,23 +114,6 @@ public final class ClientCore {
         alarm.wakeAt(timeNanos);
     }
 
-    long getSilenceTimeoutNanos(long nowNanos) {
-        return nowNanos < silenceRaisedUntilNanos ? raisedSilenceTimeoutNanos : SILENCE_TIMEOUT_NANOS;
-    }
-
-    /**
-     * Notes that a primary answered after {@code silenceNanos}. The timeout stays raised while some answers take more
-     * than a quarter of it, because probes for every slow call would multiply the load of an overloaded cluster.
-     */
-    void recordSilence(long silenceNanos, long nowNanos) {
-        long timeoutNanos = getSilenceTimeoutNanos(nowNanos);
-        if (silenceNanos <= timeoutNanos / 4) {
-            return;
-        }
-        raisedSilenceTimeoutNanos = Math.min(Math.max(timeoutNanos, silenceNanos * 3 / 2), MAX_SILENCE_TIMEOUT_NANOS);
-        silenceRaisedUntilNanos = nowNanos + RAISED_SILENCE_PERIOD_NANOS;
-    }
-
     long getClusterId() {
         return clusterId;
     }
@@ -197,6 +174,18 @@ public final class ClientCore {
 
     void onAddressChanged(RouteMember member) {
         List.copyOf(channels).forEach(channel -> channel.onAddressChanged(member));
+    }
+
+    void onRouteChanged(Route route, NodeConnection sender) {
+        for (NamespaceChannel channel : List.copyOf(channels)) {
+            if (channel.getGroupId() == route.getGroupId()) {
+                channel.onRouteChanged(route, sender);
+            }
+        }
+    }
+
+    void onSuspicionChanged() {
+        List.copyOf(channels).forEach(NamespaceChannel::onMembersChanged);
     }
 
     /** Announces that {@code connection} became ready or failed. */

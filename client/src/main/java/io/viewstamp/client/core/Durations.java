@@ -21,4 +21,9 @@ public final class Durations {
         }
         return (duration.compareTo(MAX_DURATION) > 0 ? MAX_DURATION : duration).toNanos();
     }
+
+    /** Converts a {@code uint32} field of milliseconds to nanoseconds. */
+    static long fromUnsignedMillis(int millis) {
+        return Integer.toUnsignedLong(millis) * MILLISECOND_NANOS;
+    }
 }

@@ -2,8 +2,8 @@ package io.viewstamp.client.core;
 
 import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.Durations.NEVER;
+import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
-import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
@@ -12,36 +12,22 @@ import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Holds the pending calls of one namespace, sends them to the primary that {@link PrimaryLocator} names, and retries
- * them until they have a result or their deadline passes. All attempts in flight use the current primary's connection.
- */
+/** Sends the calls of one namespace to the members of its group, until each has a result or its deadline passes. */
 public final class NamespaceChannel {
-    /** Bounds how often the pending calls are scanned while many of them time out. */
-    private static final long MIN_SCAN_INTERVAL_NANOS = 5 * MILLISECOND_NANOS;
-
-    private static final long MAX_SCAN_INTERVAL_NANOS = 50 * MILLISECOND_NANOS;
-    private static final long SCAN_INTERVAL_PER_CALL_NANOS = MILLISECOND_NANOS / 10;
+    /** A call waits for a batch for at most its timeout divided by this. */
+    private static final int BATCH_TIMEOUT_DIVISOR = 5;
 
     private final ClientCore core;
     private final String name;
-    private final PrimaryLocator locator;
-    private final CallQueue renewals = new CallQueue();
-    private final RenewalTimeout renewalTimeout = new RenewalTimeout();
-
-    /** Also holds the registration. */
-    private final CallQueue reads = new CallQueue();
-
-    /** Streams until their first message; separate, so that a node's limit on streams does not pause reads. */
-    private final CallQueue openingStreams = new CallQueue();
-
-    private final WritePipeline writes = new WritePipeline();
-    private final CallQueue establishedStreams = new CallQueue();
+    private final MemberSelector selector;
+    private final RouteTracker routes;
+    private final PendingCalls calls;
+    private final Runnable sendTask = this::sendCalls;
     private @Nullable Consumer<Failure> groupEndListener;
 
     @SuppressWarnings("UnusedVariable") // Only its reachability matters.
@@ -50,20 +36,15 @@ public final class NamespaceChannel {
     private @Nullable Failure overloadFailure;
     private boolean addedToCore;
     private boolean usedSinceSweep;
-
-    /** Such a write may still arrive, and only this channel's client id keeps it from executing after later ones. */
-    private boolean hadUnknownOutcome;
-
     private boolean registering;
-
-    /** No deadline of a pending call is earlier than this, apart from the scan interval. */
-    private long nextDeadlineNanos = NEVER;
 
     /** Callable from any thread. */
     public NamespaceChannel(ClientCore core, String name) {
         this.core = core;
         this.name = name;
-        this.locator = new PrimaryLocator(core, this);
+        this.selector = new MemberSelector(core);
+        this.routes = new RouteTracker(core, name, selector, new RouteListener());
+        this.calls = new PendingCalls(core, routes::getGroupId);
     }
 
     public String getName() {
@@ -72,7 +53,7 @@ public final class NamespaceChannel {
 
     /** Returns the current group id, or 0. Inside a successful completion it is the group that answered. */
     public long getGroupId() {
-        return locator.getGroupId();
+        return routes.getGroupId();
     }
 
     /** Sets the listener that learns that the current group was deleted or replaced. */
@@ -88,8 +69,7 @@ public final class NamespaceChannel {
     /** Adopts {@code route} if it is newer than the known one. */
     public void offerRoute(Route route) {
         addToCore();
-        locator.offerRoute(route, core.getNowNanos());
-        sendCalls();
+        routes.offerRoute(route, null);
     }
 
     void submitCall(Call call) {
@@ -107,203 +87,96 @@ public final class NamespaceChannel {
     void startCall(Call call) {
         long nowNanos = core.getNowNanos();
         if (core.isClosed()) {
-            removeCall(call);
-            call.completion.onFailure(Failures.CLIENT_CLOSED);
+            calls.failCalls(List.of(call), Failures.CLIENT_CLOSED);
         } else if (call.pinnedGroupId != 0 && call.pinnedGroupId != getGroupId()) {
-            removeCall(call);
-            call.completion.onFailure(createGroupEndedFailure(call.pinnedGroupId));
-        } else if (call.admitted && getQueue(call).isTooLongFor(call, nowNanos)) {
-            removeCall(call);
-            call.completion.onFailure(getOverloadFailure());
+            calls.failCalls(List.of(call), createGroupEndedFailure(call.pinnedGroupId));
+        } else if (call.admitted && calls.getQueue(call).exceedsQueueDelayLimit(call, nowNanos)) {
+            calls.failCalls(List.of(call), getOverloadFailure());
         } else {
             addToCore();
-            if (call.kind == Call.Kind.RENEWAL) {
-                renewalTimeout.recordStart(call.deadlineNanos - nowNanos);
-            }
-            enqueueCall(call, nowNanos);
+            calls.enqueueCall(call, nowNanos);
             sendCalls(nowNanos);
         }
     }
 
     void cancelStream(Call call) {
-        endAttempt(call);
-        removeCall(call);
+        calls.removeCall(call);
+        core.wakeAt(0);
     }
 
     void requestProgress(Call call) {
-        if (call.queue == establishedStreams) {
-            sendStreamControl(call, Request.newBuilder().setRequestProgress(Empty.getDefaultInstance()));
-        }
-    }
-
-    void onResponse(Call call, Response response, long nowNanos) {
-        CallQueue queue = Objects.requireNonNull(call.queue);
-        if (response.hasFailure()) {
-            handleFailure(call, queue, response.getFailure(), nowNanos);
-        } else if (queue == establishedStreams) {
-            call.completion.onSuccess(response);
-            return;
-        } else {
-            queue.recordSuccess(call, nowNanos);
-            if (call.kind == Call.Kind.RENEWAL) {
-                renewalTimeout.recordAnswer(call, nowNanos);
-            }
-            if (call.kind == Call.Kind.STREAM) {
-                queue.remove(call);
-                call.deadlineNanos = NEVER;
-                call.pinnedGroupId = getGroupId();
-                establishedStreams.add(call, nowNanos);
-            } else {
-                releaseAttempt(call, queue);
-                removeCall(call);
-            }
-            locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
-            call.completion.onSuccess(response);
-        }
-        shedLateCalls(nowNanos);
-        sendCalls(nowNanos);
+        calls.requestProgress(call);
     }
 
     void onTimer(long nowNanos) {
-        if (hasPendingCalls()) {
-            if (nowNanos >= nextDeadlineNanos) {
-                expireCalls(nowNanos);
-            }
-            core.wakeAt(nextDeadlineNanos);
-            checkRenewalTimeout(nowNanos);
-            locator.onTimer(nowNanos);
-            shedLateCalls(nowNanos);
+        List<Call> expiredCalls = calls.listExpiredCalls(nowNanos);
+        if (!expiredCalls.isEmpty()) {
+            calls.failCalls(
+                    expiredCalls,
+                    Failures.create(
+                            FailureCode.UNAVAILABLE,
+                            "timeout elapsed for namespace '" + name + "': " + routes.describeProblem()));
+        }
+        if (calls.hasQueuedCalls()) {
+            selector.markLateMembers(nowNanos);
             sendCalls(nowNanos);
-        } else {
-            nextDeadlineNanos = NEVER;
         }
     }
 
     void onConnectionChanged(NodeConnection connection) {
-        locator.onConnectionChanged(connection);
+        if (!connection.isReady()) {
+            calls.onConnectionLost(connection);
+        }
+        routes.onConnectionChanged(connection, core.getNowNanos());
         sendCalls();
     }
 
     void onAddressChanged(RouteMember member) {
-        locator.updateAddress(member);
+        routes.updateAddress(member);
+    }
+
+    void onRouteChanged(Route route, NodeConnection sender) {
+        routes.offerRoute(route, sender);
+    }
+
+    /** Reopening a stream costs more than a call, so streams stay with a suspected primary until that is confirmed. */
+    void onMembersChanged() {
+        Predicate<Member> removed = member -> !selector.getMembers().contains(member);
+        calls.retryCalls(
+                removed,
+                removed.or(member -> member.connection.isUnresponsive()
+                        || (member.connection.isSuspected() && member != selector.getPrimary())));
         sendCalls();
     }
 
     boolean usesConnection(NodeConnection connection) {
-        return locator.getPrimary() == connection;
+        return selector.getMembers().stream().anyMatch(member -> member.connection == connection);
     }
 
     void collectMemberAddresses(Set<String> addresses) {
-        addresses.addAll(locator.listMemberAddresses());
-    }
-
-    /** Ends every attempt on the current primary, so that the calls are sent again. */
-    void abandonAttempts() {
-        for (Call call : listCalls()) {
-            call.outcomeUnknown |= call.kind == Call.Kind.WRITE && call.requestId != 0;
-            endAttempt(call);
-            if (call.queue == establishedStreams) {
-                establishedStreams.remove(call);
-                openingStreams.add(call, core.getNowNanos());
-            }
-        }
-        for (CallQueue queue : listSendingQueues()) {
-            queue.rewind();
-            queue.resetFlowControl();
-        }
-    }
-
-    /** Forgets the congestion on the path to the previous primary. */
-    void resetWindows() {
-        listSendingQueues().forEach(CallQueue::resetWindow);
-    }
-
-    private List<CallQueue> listSendingQueues() {
-        return List.of(renewals, reads, openingStreams, writes.getQueue());
-    }
-
-    /**
-     * Detaches all calls from the current group and returns the task that fails those which must not reach another
-     * group. The caller runs it once the route has changed, because completions may start new calls.
-     */
-    Runnable detachFromGroup() {
-        Failure failure = createGroupEndedFailure(getGroupId());
-        List<Call> failedCalls = writes.discardClientId(this::endAttempt);
-        abandonAttempts();
-        listCalls().stream()
-                .filter(call -> call.pinnedGroupId != 0 && !call.outcomeUnknown)
-                .forEach(failedCalls::add);
-        return () -> {
-            failCalls(failedCalls, failure);
-            if (groupEndListener != null) {
-                groupEndListener.accept(failure);
-            }
-        };
-    }
-
-    void failAllCalls(Failure failure) {
-        failCalls(listCalls(), failure);
+        selector.getMembers().forEach(member -> addresses.add(member.connection.getAddress()));
     }
 
     void close(boolean unregister) {
-        NodeConnection primary = locator.getPrimary();
-        if (unregister && writes.isRegisteredAndIdle() && primary != null && primary.isReady()) {
-            primary.sendRequest(
-                    writes.createUnregistration().setGroupId(getGroupId()),
-                    (response, nowNanos) -> {},
-                    core.getNowNanos());
+        if (unregister && calls.writes.isRegisteredAndIdle()) {
+            selector.getMembers().stream()
+                    .map(member -> member.connection)
+                    .filter(NodeConnection::isReady)
+                    .findFirst()
+                    .ifPresent(connection -> connection.sendRequest(
+                            calls.writes.createUnregistration().setGroupId(getGroupId()),
+                            OpenRequest.create(OpenRequest.Kind.PROMPT, (response, nowNanos) -> {}),
+                            core.getNowNanos()));
         }
-        failAllCalls(Failures.CLIENT_CLOSED);
-    }
-
-    void sendCalls() {
-        sendCalls(core.getNowNanos());
-    }
-
-    /** Sends what may be sent. Runs no completion, so every caller may use it. */
-    private void sendCalls(long nowNanos) {
-        if (core.isClosed()) {
-            return;
-        }
-        if (writes.needsRegistration() && !registering) {
-            enqueueRegistration(nowNanos);
-        }
-        for (Call call = peekSendable(nowNanos); call != null; call = peekSendable(nowNanos)) {
-            if (call.kind != Call.Kind.RENEWAL && locator.isWaitingForBatch(call, nowNanos)) {
-                return;
-            }
-            NodeConnection primary = locator.acquirePrimary(nowNanos);
-            if (primary == null) {
-                return;
-            }
-            Request.Builder request =
-                    call.requestFactory == null ? writes.createAttempt(call) : call.requestFactory.get();
-            long requestId = primary.sendRequest(request.setGroupId(getGroupId()), call, nowNanos);
-            Objects.requireNonNull(call.queue).markSent(call, requestId, nowNanos);
-            if (call.kind == Call.Kind.RENEWAL) {
-                core.wakeAt(renewalTimeout.getDeadlineNanos(call));
-            }
-        }
-    }
-
-    private @Nullable Call peekSendable(long nowNanos) {
-        NodeConnection primary = locator.getPrimary();
-        Call call = renewals.peekSendable(core, primary, nowNanos);
-        if (call == null) {
-            call = writes.peekSendable(core, primary, nowNanos);
-        }
-        if (call == null) {
-            call = openingStreams.peekSendable(core, primary, nowNanos);
-        }
-        return call != null ? call : reads.peekSendable(core, primary, nowNanos);
+        calls.failCalls(calls.listCalls(), Failures.CLIENT_CLOSED);
     }
 
     /** Returns true if the core may drop this channel, which then adds itself again at its next use. */
     boolean detachIfUnused() {
-        boolean mustKeepClientId = hadUnknownOutcome && getGroupId() != 0;
-        if (!usedSinceSweep && !mustKeepClientId && !hasPendingCalls() && establishedStreams.isEmpty()) {
+        boolean mustKeepClientId = calls.hadUnknownOutcome() && getGroupId() != 0;
+        if (!usedSinceSweep && !mustKeepClientId && !calls.hasQueuedCalls() && !calls.hasEstablishedStreams()) {
             addedToCore = false;
-            locator.forgetPrimary();
+            routes.setAttached(false);
         }
         usedSinceSweep = false;
         return !addedToCore;
@@ -314,27 +187,60 @@ public final class NamespaceChannel {
         if (!addedToCore) {
             addedToCore = true;
             core.addChannel(this);
+            routes.setAttached(true);
         }
     }
 
-    private CallQueue getQueue(Call call) {
-        return switch (call.kind) {
-            case RENEWAL -> renewals;
-            case WRITE -> writes.getQueue();
-            case READ -> reads;
-            case STREAM -> openingStreams;
-        };
+    private void sendCalls() {
+        sendCalls(core.getNowNanos());
     }
 
-    private void enqueueCall(Call call, long nowNanos) {
-        getQueue(call).add(call, nowNanos);
-        nextDeadlineNanos = Math.min(nextDeadlineNanos, call.deadlineNanos);
-        core.wakeAt(nextDeadlineNanos);
+    /** Sends what may be sent. Runs no completion, so every caller may use it. */
+    private void sendCalls(long nowNanos) {
+        if (core.isClosed()) {
+            return;
+        }
+        if (calls.writes.needsRegistration() && !registering) {
+            enqueueRegistration(nowNanos);
+        }
+        boolean hedging = selector.hasLateCalls(nowNanos);
+        Member member = hedging || calls.hasUnsentCalls() ? routes.acquireMember(nowNanos) : null;
+        if (member == null) {
+            return;
+        }
+        if (hedging) {
+            calls.retryCalls(other -> other.isLate(nowNanos), other -> false);
+        }
+        SendScheduler scheduler = member.connection.getScheduler();
+        for (Call call = calls.peekSendable(member, nowNanos);
+                call != null;
+                call = calls.peekSendable(member, nowNanos)) {
+            long latestNanos = call.queuedNanos + (call.deadlineNanos - call.queuedNanos) / BATCH_TIMEOUT_DIVISOR;
+            if (call.kind != Call.Kind.RENEWAL && !scheduler.tryAcquireTurn(sendTask, latestNanos, nowNanos)) {
+                return;
+            }
+            sendAttempt(call, member, nowNanos);
+        }
+    }
+
+    private void sendAttempt(Call call, Member member, long nowNanos) {
+        Request.Builder request =
+                call.requestFactory == null ? calls.writes.createAttempt(call) : call.requestFactory.get();
+        long timeoutMillis =
+                call.deadlineNanos == NEVER ? 0 : Math.max(1, (call.deadlineNanos - nowNanos) / MILLISECOND_NANOS);
+        request.setGroupId(getGroupId()).setTimeoutMillis((int) Math.min(timeoutMillis, Integer.MAX_VALUE));
+        Attempt attempt = new Attempt(call, member, routes.getViewCount());
+        if (member == selector.getPrimary()) {
+            member.connection.retain();
+        }
+        member.connection.sendRequest(request, attempt, nowNanos);
+        calls.getQueue(call).markSent(call, attempt);
     }
 
     /** A repeated registration only leaves an unused client-table entry, so it is retried like a read. */
     private void enqueueRegistration(long nowNanos) {
         registering = true;
+        WritePipeline writes = calls.writes;
         Completion completion = Completion.of(
                 response -> {
                     registering = false;
@@ -345,79 +251,100 @@ public final class NamespaceChannel {
                     if (failure.getCode() == FailureCode.CLIENT_EVICTED) {
                         writes.completeRegistrationStep(0);
                     } else if (failure.getCode() != FailureCode.UNAVAILABLE) {
-                        List<Call> calls = new ArrayList<>();
-                        writes.getQueue().collectCalls(calls);
-                        failCalls(calls, failure);
+                        List<Call> queuedWrites = new ArrayList<>();
+                        writes.getQueue().collectCalls(queuedWrites);
+                        calls.failCalls(queuedWrites, failure);
                     }
                 });
-        enqueueCall(
+        calls.enqueueCall(
                 Call.createRead(this, writes::createRegistrationStep, completion)
-                        .withDeadline(nowNanos + 10 * Durations.SECOND_NANOS),
+                        .withDeadline(nowNanos + 10 * SECOND_NANOS),
                 nowNanos);
     }
 
-    private void handleFailure(Call call, CallQueue queue, Failure failure, long nowNanos) {
-        releaseAttempt(call, queue);
+    void onResponse(Call call, Attempt attempt, Response response, long nowNanos) {
+        if (call.queue == null && !response.hasFailure()) {
+            call.completion.onSuccess(response);
+            return;
+        }
+        CallQueue queue = calls.getQueue(call);
+        attempt.member.recordResponse(nowNanos);
+        if (response.hasFailure()) {
+            handleFailure(call, attempt, response, nowNanos);
+        } else {
+            queue.recordResult(attempt, response, nowNanos);
+            if (call.kind == Call.Kind.STREAM) {
+                calls.establishStream(call);
+            } else {
+                calls.removeCall(call);
+            }
+            routes.recordServing(attempt.member, nowNanos);
+            call.completion.onSuccess(response);
+        }
+        // Renewals and streams are few, and are worth a late attempt.
+        if (queue.hasUnsentCalls() && (call.kind == Call.Kind.READ || call.kind == Call.Kind.WRITE)) {
+            calls.failCalls(
+                    queue.listLateCalls(
+                            attempt.member.connection.getRoundTrips().getMeanNanos(), nowNanos),
+                    getOverloadFailure());
+        }
+        sendCalls(nowNanos);
+    }
+
+    private void handleFailure(Call call, Attempt attempt, Response response, long nowNanos) {
+        Failure failure = response.getFailure();
+        CallQueue queue = calls.getQueue(call);
+        // The call does not wait for an attempt that it has sent again, so only a result of that attempt matters.
+        boolean awaited = attempt == call.attempt || call.kind == Call.Kind.STREAM;
+        call.closeAttempt(attempt);
+        call.outcomeUnknown |= call.kind == Call.Kind.WRITE && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+        if (WritePipeline.isExecutedResult(failure.getCode())) {
+            queue.recordResult(attempt, response, nowNanos);
+            routes.recordServing(attempt.member, nowNanos);
+            calls.removeCall(call);
+            call.completion.onFailure(failure);
+        } else if (awaited) {
+            handleRefusal(call, attempt, failure, nowNanos);
+        }
+    }
+
+    private void handleRefusal(Call call, Attempt attempt, Failure failure, long nowNanos) {
+        CallQueue queue = calls.getQueue(call);
         switch (failure.getCode()) {
             case NOT_PRIMARY, UNAVAILABLE, OUTCOME_UNKNOWN -> {
-                call.outcomeUnknown |= call.kind == Call.Kind.WRITE && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
-                scheduleRetry(call, queue);
-                locator.onRejected(failure, nowNanos);
+                calls.scheduleRetry(call);
+                routes.setLastErrorMessage(failure.getMessage());
+                // A view change since the attempt explains the refusal, and the member may serve again.
+                if (attempt.viewCount == routes.getViewCount()) {
+                    attempt.member.recordRefusal(core, failure, nowNanos);
+                }
+                routes.offerRoute(failure.getRoute(), attempt.member.connection);
             }
             case OVERLOADED, OUT_OF_ORDER -> {
-                // Only the first pending write cannot blame a predecessor for OUT_OF_ORDER; it must not retry in a
-                // loop.
+                routes.recordServing(attempt.member, nowNanos);
+                // No predecessor explains OUT_OF_ORDER for the first pending write, which must not retry in a loop.
                 if (failure.getCode() == FailureCode.OVERLOADED || call == queue.getHead()) {
                     queue.recordOverload(core, failure, nowNanos);
-                    locator.setLastProblem(failure.getMessage());
+                    routes.setLastErrorMessage(failure.getMessage());
                 }
-                scheduleRetry(call, queue);
-                locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
+                calls.scheduleRetry(call);
             }
             case NAMESPACE_NOT_FOUND -> {
-                scheduleRetry(call, queue);
-                locator.retireGroup();
+                calls.scheduleRetry(call);
+                routes.retireGroup();
             }
             case CLIENT_EVICTED -> {
                 // The pause keeps a full client table from causing a loop of registrations.
-                writes.getQueue().recordOverload(core, failure, nowNanos);
-                List<Call> failedCalls =
-                        call.kind == Call.Kind.WRITE ? writes.recoverFromEviction(this::endAttempt) : List.of(call);
-                locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
-                failCalls(failedCalls, failure);
+                queue.markNotInFlight(call);
+                calls.writes.getQueue().recordOverload(core, failure, nowNanos);
+                routes.recordServing(attempt.member, nowNanos);
+                calls.failCalls(
+                        call.kind == Call.Kind.WRITE
+                                ? calls.writes.recoverFromEviction(calls::endAttempts)
+                                : List.of(call),
+                        failure);
             }
-            default -> {
-                call.outcomeUnknown &= !WritePipeline.isExecutedResult(failure.getCode());
-                locator.onPrimaryServing(hasAttemptsInFlight(), nowNanos);
-                failCalls(List.of(call), failure);
-            }
-        }
-    }
-
-    private void scheduleRetry(Call call, CallQueue queue) {
-        if (call.kind == Call.Kind.WRITE) {
-            writes.drainAndResend();
-        } else {
-            queue.remove(call);
-            enqueueCall(call, core.getNowNanos());
-        }
-    }
-
-    /** Renewals and streams are few, and are worth a late attempt. */
-    private void shedLateCalls(long nowNanos) {
-        shedLateCalls(reads, nowNanos);
-        shedLateCalls(writes.getQueue(), nowNanos);
-    }
-
-    private void shedLateCalls(CallQueue queue, long nowNanos) {
-        Call nextUnsent = queue.getNextUnsent();
-        if (nextUnsent != null && locator.mayPacerHaveDelayed(nextUnsent, nowNanos)) {
-            // The calls wait for a batch, not for capacity, and the round trip is that of a past stall.
-            return;
-        }
-        List<Call> lateCalls = queue.listLateCalls(locator.getPrimary(), nowNanos);
-        if (!lateCalls.isEmpty()) {
-            failCalls(lateCalls, getOverloadFailure());
+            default -> calls.failCalls(List.of(call), failure);
         }
     }
 
@@ -430,117 +357,34 @@ public final class NamespaceChannel {
         return overloadFailure;
     }
 
-    private void checkRenewalTimeout(long nowNanos) {
-        Call renewal = renewals.getHead();
-        if (renewal == null || renewal.requestId == 0) {
-            return;
-        }
-        long deadlineNanos = renewalTimeout.getDeadlineNanos(renewal);
-        NodeConnection primary = Objects.requireNonNull(locator.getPrimary());
-        if (nowNanos < deadlineNanos) {
-            core.wakeAt(deadlineNanos);
-        } else if (nowNanos >= renewalTimeout.getFinalDeadlineNanos(renewal)
-                || primary.getLossDetector().hasRecentLoss(nowNanos)) {
-            renewalTimeout.recordTimeout();
-            primary.failAfterTimeout("no response to a session renewal");
-        } else {
-            core.wakeAt(nowNanos + LossDetector.POLL_INTERVAL_NANOS);
-        }
-    }
-
-    private void expireCalls(long nowNanos) {
-        List<Call> expiredCalls = new ArrayList<>();
-        long earliestNanos = NEVER;
-        List<Call> calls = listCalls();
-        for (Call call : calls) {
-            if (call.deadlineNanos <= nowNanos) {
-                expiredCalls.add(call);
-            } else {
-                earliestNanos = Math.min(earliestNanos, call.deadlineNanos);
-            }
-        }
-        long intervalNanos = Math.min(
-                MIN_SCAN_INTERVAL_NANOS + (calls.size() - expiredCalls.size()) * SCAN_INTERVAL_PER_CALL_NANOS,
-                MAX_SCAN_INTERVAL_NANOS);
-        nextDeadlineNanos = Math.max(earliestNanos, nowNanos + intervalNanos);
-        if (!expiredCalls.isEmpty()) {
-            failCalls(
-                    expiredCalls,
-                    Failures.create(
-                            FailureCode.UNAVAILABLE,
-                            "timeout elapsed for namespace '" + name + "': " + locator.describeProblem()));
-        }
-    }
-
-    /** Removes all {@code calls} before the first completion runs, so that no completion can cause one to be sent. */
-    private void failCalls(List<Call> calls, Failure failure) {
-        for (Call call : calls) {
-            call.outcomeUnknown |= call.kind == Call.Kind.WRITE && call.requestId != 0;
-            hadUnknownOutcome |= call.outcomeUnknown;
-            endAttempt(call);
-            removeCall(call);
-        }
-        for (Call call : calls) {
-            call.completion.onFailure(call.outcomeUnknown ? Failures.toOutcomeUnknown(failure) : failure);
-        }
-    }
-
-    /** Stops waiting for the attempt in flight, if there is one. */
-    private void endAttempt(Call call) {
-        if (call.requestId != 0) {
-            if (call.kind == Call.Kind.STREAM) {
-                sendStreamControl(call, Request.newBuilder().setCancelStream(Empty.getDefaultInstance()));
-            }
-            releaseAttempt(call, Objects.requireNonNull(call.queue));
-        }
-    }
-
-    private void releaseAttempt(Call call, CallQueue queue) {
-        Objects.requireNonNull(locator.getPrimary()).releaseRequest(call.requestId);
-        queue.markAttemptEnded(call);
-    }
-
-    private void sendStreamControl(Call call, Request.Builder request) {
-        Objects.requireNonNull(locator.getPrimary())
-                .sendMessage(
-                        request.setId(call.requestId).setGroupId(getGroupId()).build());
-    }
-
-    private void removeCall(Call call) {
-        if (call.queue != null) {
-            call.queue.remove(call);
-        }
-        if (call.admitted) {
-            call.admitted = false;
-            core.releaseCall();
-        }
-    }
-
-    boolean hasPendingCalls() {
-        return !(reads.isEmpty() && writes.getQueue().isEmpty() && renewals.isEmpty() && openingStreams.isEmpty());
-    }
-
-    private boolean hasAttemptsInFlight() {
-        return reads.getInFlightCount()
-                        + writes.getQueue().getInFlightCount()
-                        + renewals.getInFlightCount()
-                        + openingStreams.getInFlightCount()
-                > 0;
-    }
-
-    private List<Call> listCalls() {
-        List<Call> calls = new ArrayList<>();
-        renewals.collectCalls(calls);
-        writes.getQueue().collectCalls(calls);
-        reads.collectCalls(calls);
-        openingStreams.collectCalls(calls);
-        establishedStreams.collectCalls(calls);
-        return calls;
-    }
-
     private Failure createGroupEndedFailure(long groupId) {
         return Failures.create(
                 FailureCode.NAMESPACE_NOT_FOUND,
                 "group " + groupId + " of namespace '" + name + "' was deleted or replaced");
+    }
+
+    private final class RouteListener implements RouteTracker.Listener {
+        /** The failures are a separate task, because completions may start new calls. */
+        @Override
+        public Runnable detachFromGroup() {
+            Failure failure = createGroupEndedFailure(getGroupId());
+            List<Call> failedCalls = calls.detachFromGroup();
+            return () -> {
+                calls.failCalls(failedCalls, failure);
+                if (groupEndListener != null) {
+                    groupEndListener.accept(failure);
+                }
+            };
+        }
+
+        @Override
+        public void onMembersChanged() {
+            NamespaceChannel.this.onMembersChanged();
+        }
+
+        @Override
+        public void onResolveFailed(Failure failure) {
+            calls.failCalls(calls.listCalls(), failure);
+        }
     }
 }

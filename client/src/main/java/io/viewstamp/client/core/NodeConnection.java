@@ -9,6 +9,8 @@ import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureGate;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
@@ -25,12 +27,24 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Requests are sent only after the handshake. A write that waits for a dead or paused node is therefore known not
  * to have been applied.
+ *
+ * <p>A late response causes a ping, which a node answers without waiting for its disk or its peers. If that is late too,
+ * the node is <em>suspected</em>, and calls move to other members. The connection stays open for seconds longer, as
+ * replacing one that is only slow adds to the load that made it slow.
  */
 final class NodeConnection {
     private static final Logger LOG = LoggerFactory.getLogger(NodeConnection.class);
-    private static final long HANDSHAKE_TIMEOUT_NANOS = 3 * SECOND_NANOS;
-    private static final long PING_AFTER_NANOS = 2 * SECOND_NANOS;
-    private static final long PING_TIMEOUT_NANOS = 1500 * MILLISECOND_NANOS;
+    /** Also the time after which a handshake is suspected. Asking a second node sooner would multiply a storm of handshakes. */
+    private static final long UNRESPONSIVE_NANOS = SECOND_NANOS;
+
+    /** Doubles with each consecutive timeout of a ping, which a large frame on a slow link may precede. */
+    private static final long FAILURE_TIMEOUT_NANOS = 3 * SECOND_NANOS;
+
+    /** For a connection that the host has accepted. A new one would join the end of the same backlog. */
+    private static final long HANDSHAKE_TIMEOUT_NANOS = 15 * SECOND_NANOS;
+
+    private static final int MAX_DOUBLING_COUNT = 2;
+    private static final long MAX_PING_DELAY_NANOS = 2 * SECOND_NANOS;
     private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND_NANOS;
     private static final long INITIAL_RECONNECT_DELAY_NANOS = 5 * MILLISECOND_NANOS;
     private static final long MAX_RECONNECT_DELAY_NANOS = 500 * MILLISECOND_NANOS;
@@ -38,78 +52,87 @@ final class NodeConnection {
     private final ClientCore core;
     private final String address;
     private final RequestTable requests = new RequestTable();
-    private final LossDetector lossDetector = new LossDetector(this::pollPacketLoss);
-    private final SendPacer pacer = new SendPacer(lossDetector);
+    private final RoundTripEstimator roundTrips = new RoundTripEstimator();
+    private final SendScheduler scheduler;
     private Transport.@Nullable Connection connection;
 
     /** Distinguishes the current connection's events from those of closed ones. */
     private int generation;
 
+    private boolean accepted;
     private boolean ready;
     private boolean connectRequested;
     private boolean suspected;
-    private boolean timedOut;
+    private boolean unresponsive;
+    private int featureLevel = FeatureLevel.UNKNOWN;
 
     /** False for a connection that served only look-ups or as a standby; such a connection is closed when idle. */
     private boolean retained;
 
-    /** True from a request until the next frame, also if that request times out meanwhile. */
-    private boolean awaitingFrame;
-
     private int failureCount;
     private long reconnectNanos;
     private long keepOpenUntilNanos;
-    private long lastConnectNanos;
+    private int timeoutCount;
+    private long lastFrameNanos;
 
-    /** The last frame received, or the first request after an idle period. */
-    private long lastActivityNanos;
+    /** The last response, or the first request after it if none was in flight. */
+    private long waitingSinceNanos;
 
-    /** When the connection fails unless a frame arrives; set during a handshake or a ping. */
-    private long replyDeadlineNanos = NEVER;
+    /** The start of the handshake or ping that no response has followed yet. */
+    private long probeStartNanos = NEVER;
+
+    /** Pings since the last other response. */
+    private int pingCount;
 
     private @Nullable Failure lastFailure;
 
     NodeConnection(ClientCore core, String address) {
         this.core = core;
         this.address = address;
+        this.scheduler = new SendScheduler(core);
     }
 
     String getAddress() {
         return address;
     }
 
-    SendPacer getPacer() {
-        return pacer;
+    SendScheduler getScheduler() {
+        return scheduler;
     }
 
-    LossDetector getLossDetector() {
-        return lossDetector;
+    RoundTripEstimator getRoundTrips() {
+        return roundTrips;
     }
 
-    /** True if the last connection ended because the node did not answer in time. */
-    boolean hasTimedOut() {
-        return timedOut;
-    }
-
-    long getLastConnectNanos() {
-        return lastConnectNanos;
+    int getFeatureLevel() {
+        return featureLevel;
     }
 
     boolean isReady() {
         return ready;
     }
 
+    /** True from a request to connect until the handshake ends or is overdue. */
+    boolean isConnecting(long nowNanos) {
+        return connectRequested || (connection != null && !ready && nowNanos < probeStartNanos + UNRESPONSIVE_NANOS);
+    }
+
+    long getReconnectNanos() {
+        return reconnectNanos;
+    }
+
     boolean isInactive() {
         return connection == null && !connectRequested;
     }
 
-    /** True if the node failed or was silent, and has sent nothing since. */
+    /** True if the node failed or was silent, and has not responded since. */
     boolean isSuspected() {
         return suspected;
     }
 
-    void suspectIfSilentSince(long timeNanos) {
-        suspected |= lastActivityNanos <= timeNanos || !ready;
+    /** True if the node has been suspected for so long that its streams should move too. */
+    boolean isUnresponsive() {
+        return unresponsive;
     }
 
     /** Returns why the last connection ended, or null if a handshake has succeeded since. */
@@ -118,23 +141,9 @@ final class NodeConnection {
         return lastFailure;
     }
 
-    /** True if the connection is down, and the last attempt to reopen it failed at once. */
-    boolean isRefusingConnections() {
-        return isInactive() && failureCount > 1 && !timedOut;
-    }
-
-    /** Connects or pings, and suspends the idle timeout for {@code durationNanos}. */
-    void keepOpen(long durationNanos, long nowNanos) {
-        keepOpenUntilNanos = nowNanos + durationNanos;
-        ensureConnected(nowNanos);
-        pingIfStandby(nowNanos);
-    }
-
-    /** The ping also tells the node that it may close the connection if it has too many. */
-    private void pingIfStandby(long nowNanos) {
-        if (ready && isIdle() && nowNanos < keepOpenUntilNanos) {
-            sendPing(nowNanos);
-        }
+    /** Suspends the idle timeout until {@code timeNanos}. */
+    void keepOpenUntil(long timeNanos) {
+        keepOpenUntilNanos = timeNanos;
     }
 
     void retain() {
@@ -150,29 +159,65 @@ final class NodeConnection {
         return ready;
     }
 
-    /** Sends {@code request} under a new id, which stays open until {@link #releaseRequest}. */
-    long sendRequest(Request.Builder request, RequestTable.Receiver receiver, long nowNanos) {
-        if (isIdle()) {
-            lastActivityNanos = nowNanos;
-            core.wakeAt(nowNanos + PING_AFTER_NANOS);
+    /** Sends {@code message} under a new id. Requires {@link #isReady}. */
+    void sendRequest(Request.Builder message, OpenRequest request, long nowNanos) {
+        request.id = requests.add(request);
+        request.sentNanos = nowNanos;
+        Request built = message.setId(request.id).build();
+        if (featureLevel < FeatureLevel.CURRENT && FeatureGate.getRequiredLevel(built) > featureLevel) {
+            refuseAsUnsupported(request);
+            return;
         }
-        awaitingFrame = true;
-        pacer.recordSend(nowNanos);
-        long id = requests.add(receiver);
-        sendMessage(request.setId(id).build());
-        return id;
+        if (!scheduler.hasRequestsInFlight()) {
+            waitingSinceNanos = nowNanos;
+        }
+        if (request.kind != OpenRequest.Kind.LONG_RUNNING) {
+            request.weight = scheduler.recordSend(built.getSerializedSize());
+        }
+        if (probeStartNanos == NEVER) {
+            core.wakeAt(getNextPingNanos(nowNanos));
+        }
+        sendMessage(built);
+    }
+
+    /** A node of an earlier release would ignore the fields that it does not know. */
+    private void refuseAsUnsupported(OpenRequest request) {
+        Response refusal = Response.newBuilder()
+                .setId(request.id)
+                .setFailure(Failures.create(
+                        FailureCode.UNSUPPORTED,
+                        "node " + address + " has feature_level=" + featureLevel
+                                + ", and must be upgraded for this request"))
+                .build();
+        core.getLoop().execute(() -> dispatchResponse(refusal, 0, core.getNowNanos()));
     }
 
     /** Sends a request whose response, if any, belongs to an existing id. Does nothing without a connection. */
     void sendMessage(Request request) {
         if (ready && connection != null) {
-            lossDetector.recordFrame(request.getSerializedSize());
             connection.send(request);
         }
     }
 
-    void releaseRequest(long id) {
-        requests.remove(id);
+    /** Forgets a request whose response may never come. Any other stays open, as it still occupies the network and the node. */
+    void releaseRequest(OpenRequest request) {
+        if (request.equals(requests.get(request.id))) {
+            requests.remove(request.id);
+            scheduler.releaseWeight(request.weight);
+        }
+    }
+
+    /** Checks that the node responds, unless a check is running. */
+    void sendPing(long nowNanos) {
+        if (ready && probeStartNanos == NEVER) {
+            probeStartNanos = nowNanos;
+            pingCount++;
+            sendRequest(
+                    Request.newBuilder().setPing(Empty.getDefaultInstance()),
+                    OpenRequest.create(OpenRequest.Kind.PROMPT, (response, receivedNanos) -> {}),
+                    nowNanos);
+            core.wakeAt(nowNanos + roundTrips.getTimeoutNanos(nowNanos));
+        }
     }
 
     void onTimer(long nowNanos) {
@@ -180,21 +225,50 @@ final class NodeConnection {
             if (connectRequested && isDue(reconnectNanos, nowNanos)) {
                 connect(nowNanos);
             }
-        } else if (replyDeadlineNanos != NEVER) {
-            if (isDue(replyDeadlineNanos, nowNanos)) {
-                failAfterTimeout(ready ? "no response to ping" : "no response to the handshake");
-            }
-        } else if (!isIdle()) {
-            if (isDue(lastActivityNanos + PING_AFTER_NANOS, nowNanos)) {
+        } else if (probeStartNanos != NEVER) {
+            checkProbe(nowNanos);
+        } else if (requests.size() > 0) {
+            if (isDue(getNextPingNanos(nowNanos), nowNanos)) {
                 sendPing(nowNanos);
             }
-        } else if (!retained && isDue(Math.max(keepOpenUntilNanos, lastActivityNanos + IDLE_TIMEOUT_NANOS), nowNanos)) {
+        } else if (!retained && isDue(Math.max(keepOpenUntilNanos, lastFrameNanos + IDLE_TIMEOUT_NANOS), nowNanos)) {
             disconnect();
+        }
+        scheduler.resumeSenders(nowNanos);
+    }
+
+    private long getNextPingNanos(long nowNanos) {
+        if (!scheduler.hasRequestsInFlight()) {
+            return waitingSinceNanos + MAX_PING_DELAY_NANOS;
+        }
+        return waitingSinceNanos
+                + Math.min(roundTrips.getTimeoutNanos(nowNanos) << Math.min(pingCount, 8), MAX_PING_DELAY_NANOS);
+    }
+
+    private void checkProbe(long nowNanos) {
+        long timeoutNanos = ready ? roundTrips.getTimeoutNanos(nowNanos) : UNRESPONSIVE_NANOS;
+        long suspicionNanos = probeStartNanos + timeoutNanos;
+        if (isDue(suspicionNanos + getFailureTimeoutNanos(), nowNanos)) {
+            timeoutCount += ready ? 1 : 0;
+            failUnavailable(ready ? "no response to ping" : "no response to the handshake");
+        } else if (isDue(suspicionNanos, nowNanos)) {
+            setSuspicion(true, isDue(suspicionNanos + UNRESPONSIVE_NANOS, nowNanos));
         }
     }
 
-    void failAfterTimeout(String reason) {
-        fail(FailureCode.UNAVAILABLE, reason, true);
+    private long getFailureTimeoutNanos() {
+        if (ready) {
+            return FAILURE_TIMEOUT_NANOS << Math.min(timeoutCount, MAX_DOUBLING_COUNT);
+        }
+        return accepted ? HANDSHAKE_TIMEOUT_NANOS : FAILURE_TIMEOUT_NANOS - UNRESPONSIVE_NANOS;
+    }
+
+    private void setSuspicion(boolean nowSuspected, boolean nowUnresponsive) {
+        if (suspected != nowSuspected || unresponsive != nowUnresponsive) {
+            suspected = nowSuspected;
+            unresponsive = nowUnresponsive;
+            core.onSuspicionChanged();
+        }
     }
 
     void disconnect() {
@@ -203,20 +277,14 @@ final class NodeConnection {
             connection = null;
         }
         generation++;
-        awaitingFrame = false;
+        accepted = false;
         ready = false;
         retained = false;
         connectRequested = false;
-        replyDeadlineNanos = NEVER;
+        probeStartNanos = NEVER;
+        pingCount = 0;
         requests.clear();
-    }
-
-    private boolean pollPacketLoss() {
-        return connection == null || connection.pollPacketLoss();
-    }
-
-    private boolean isIdle() {
-        return requests.size() == 0 && !awaitingFrame;
+        scheduler.onDisconnected();
     }
 
     /** Returns true if {@code timeNanos} has been reached, and otherwise requests a wake-up for it. */
@@ -227,18 +295,9 @@ final class NodeConnection {
         return nowNanos >= timeNanos;
     }
 
-    private void sendPing(long nowNanos) {
-        sendRequest(
-                Request.newBuilder().setPing(Empty.getDefaultInstance()),
-                (response, receivedNanos) -> releaseRequest(response.getId()),
-                nowNanos);
-        replyDeadlineNanos = nowNanos + PING_TIMEOUT_NANOS;
-        core.wakeAt(replyDeadlineNanos);
-    }
-
     private void connect(long nowNanos) {
         connectRequested = false;
-        lastConnectNanos = nowNanos;
+
         int openedGeneration = generation;
         String accessToken;
         try {
@@ -250,6 +309,11 @@ final class NodeConnection {
                     if (generation == openedGeneration) {
                         receiveFrame(frame);
                     }
+                }
+
+                @Override
+                public void onConnected() {
+                    accepted |= generation == openedGeneration;
                 }
 
                 @Override
@@ -274,43 +338,80 @@ final class NodeConnection {
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setClusterId(core.getClusterId())
                 .setAccessToken(accessToken)
+                .setFeatureLevel(FeatureLevel.CURRENT)
                 .build());
-        replyDeadlineNanos = nowNanos + HANDSHAKE_TIMEOUT_NANOS;
-        core.wakeAt(replyDeadlineNanos);
+        probeStartNanos = nowNanos;
+        core.wakeAt(nowNanos + UNRESPONSIVE_NANOS);
     }
 
     private void receiveFrame(ByteBuffer frame) {
         long nowNanos = core.getNowNanos();
-        lastActivityNanos = nowNanos;
-        lossDetector.recordFrame(frame.remaining());
-        suspected = false;
-        awaitingFrame = false;
-        if (replyDeadlineNanos != NEVER) {
-            replyDeadlineNanos = NEVER;
-            core.wakeAt(nowNanos + PING_AFTER_NANOS);
-        }
+        int frameBytes = frame.remaining();
+        lastFrameNanos = nowNanos;
         try {
             if (!ready) {
-                completeHandshake(HelloReply.parseFrom(frame));
-                pingIfStandby(nowNanos);
+                completeHandshake(HelloReply.parseFrom(frame), nowNanos);
                 return;
             }
             Response response = Response.parseFrom(frame);
             failureCount = 0;
             if (response.hasAddressChange()) {
                 core.onAddressChanged(response.getAddressChange());
-                return;
-            }
-            RequestTable.Receiver receiver = requests.get(response.getId());
-            if (receiver != null) {
-                receiver.onResponse(response, nowNanos);
+            } else if (response.hasRouteChange()) {
+                core.onRouteChanged(response.getRouteChange(), this);
+            } else {
+                dispatchResponse(response, frameBytes, nowNanos);
             }
         } catch (InvalidProtocolBufferException e) {
             failUnavailable("malformed frame: " + e.getMessage());
         }
     }
 
-    private void completeHandshake(HelloReply reply) {
+    /** Only a response shows that both directions work; a stream's later messages and a notice do not. */
+    private void dispatchResponse(Response response, int frameBytes, long nowNanos) {
+        OpenRequest request = requests.get(response.getId());
+        if (request == null) {
+            return;
+        }
+        boolean timed = request.weight > 0;
+        if (timed) {
+            recordResponse(request, response, frameBytes, nowNanos);
+        }
+        if (request.kind != OpenRequest.Kind.STREAM || response.hasFailure()) {
+            requests.remove(request.id);
+        }
+        boolean recovered = timed && suspected;
+        if (recovered) {
+            suspected = false;
+            unresponsive = false;
+        }
+        request.onResponse(response, nowNanos);
+        if (recovered) {
+            core.onSuspicionChanged();
+        }
+        scheduler.resumeSenders(nowNanos);
+    }
+
+    private void recordResponse(OpenRequest request, Response response, int frameBytes, long nowNanos) {
+        long serverDelayNanos = Durations.fromUnsignedMillis(response.getServerDelayMillis());
+        long networkDelayNanos = roundTrips.recordSample(nowNanos - request.sentNanos, serverDelayNanos, nowNanos);
+        if (!response.hasPing() && !response.hasRoute()) {
+            scheduler.recordResponse(frameBytes, networkDelayNanos, request.sentNanos, nowNanos);
+        }
+        scheduler.releaseWeight(request.weight);
+        request.weight = 0;
+        waitingSinceNanos = nowNanos;
+        timeoutCount = 0;
+        if (!response.hasPing() || !scheduler.hasRequestsInFlight()) {
+            pingCount = 0;
+        }
+        if (probeStartNanos != NEVER) {
+            probeStartNanos = NEVER;
+            core.wakeAt(getNextPingNanos(nowNanos));
+        }
+    }
+
+    private void completeHandshake(HelloReply reply, long nowNanos) {
         if (reply.hasFailure()) {
             fail(reply.getFailure().getCode(), reply.getFailure().getMessage());
         } else if (reply.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
@@ -322,6 +423,12 @@ final class NodeConnection {
                     FailureCode.HANDSHAKE_MISMATCH,
                     String.format("cluster id is %016x, expected %016x", reply.getClusterId(), core.getClusterId()));
         } else {
+            // A handshake takes at least two round trips.
+            roundTrips.recordSample((nowNanos - probeStartNanos) / 2, 0, nowNanos);
+            featureLevel = FeatureLevel.negotiate(reply.getFeatureLevel());
+            probeStartNanos = NEVER;
+            suspected = false;
+            unresponsive = false;
             ready = true;
             lastFailure = null;
             core.onConnectionChanged(this);
@@ -333,17 +440,11 @@ final class NodeConnection {
     }
 
     private void fail(FailureCode code, String reason) {
-        fail(code, reason, false);
-    }
 
-    private void fail(FailureCode code, String reason, boolean afterTimeout) {
         LOG.debug("connection to {} failed: {}", address, reason);
-        timedOut = afterTimeout;
-        if (afterTimeout && retained) {
-            pacer.recordStall(core.getNowNanos());
-        }
+
         // A node that has closed an unused connection may be back long before the next frame would clear the suspicion.
-        suspected |= retained || !ready || !isIdle();
+        suspected |= retained || !ready || requests.size() > 0;
         disconnect();
         lastFailure = Failures.create(code, "node " + address + ": " + reason);
         reconnectNanos = core.getNowNanos()

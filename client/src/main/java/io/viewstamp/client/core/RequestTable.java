@@ -1,6 +1,5 @@
 package io.viewstamp.client.core;
 
-import io.viewstamp.protocol.Response;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +11,7 @@ final class RequestTable {
     private static final int SLOT_BITS = 24;
     private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
 
-    /** Receives the responses that carry one id, until that id is released. */
-    interface Receiver {
-        void onResponse(Response response, long nowNanos);
-    }
-
-    private @Nullable Receiver[] receivers = new Receiver[2];
+    private @Nullable OpenRequest[] requests = new OpenRequest[2];
 
     /** The id of a used slot; for a free slot, the bitwise complement of the next free slot's index. */
     private long[] ids = new long[2];
@@ -27,7 +21,7 @@ final class RequestTable {
     private int size;
     private long sequence;
 
-    long add(Receiver receiver) {
+    long add(OpenRequest request) {
         int slot = freeSlot;
         if (slot != SLOT_MASK) {
             freeSlot = (int) ~ids[slot];
@@ -38,25 +32,25 @@ final class RequestTable {
             }
             if (slot == ids.length) {
                 ids = Arrays.copyOf(ids, slot * 2);
-                receivers = Arrays.copyOf(receivers, slot * 2);
+                requests = Arrays.copyOf(requests, slot * 2);
             }
         }
         size++;
-        receivers[slot] = receiver;
+        requests[slot] = request;
         ids[slot] = (++sequence << SLOT_BITS) | slot;
         return ids[slot];
     }
 
     @Nullable
-    Receiver get(long id) {
+    OpenRequest get(long id) {
         int slot = (int) id & SLOT_MASK;
-        return slot < usedSlotLimit && ids[slot] == id ? receivers[slot] : null;
+        return slot < usedSlotLimit && ids[slot] == id ? requests[slot] : null;
     }
 
     void remove(long id) {
         if (get(id) != null) {
             int slot = (int) id & SLOT_MASK;
-            receivers[slot] = null;
+            requests[slot] = null;
             ids[slot] = ~freeSlot;
             freeSlot = slot;
             size--;
@@ -68,7 +62,7 @@ final class RequestTable {
     }
 
     void clear() {
-        receivers = new Receiver[2];
+        requests = new OpenRequest[2];
         ids = new long[2];
         usedSlotLimit = 0;
         freeSlot = SLOT_MASK;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Numbers the writes to one group and decides which to send. The group executes them in number order and once each.
  *
  * <p>After a rejection, later writes in flight can only be answered with OUT_OF_ORDER. The pipeline therefore sends
- * nothing until they have been answered, and then resends all of them in order.
+ * nothing until they have been answered, and then resends all of them in order. For the same reason, all writes
+ * in flight use one member.
  */
 final class WritePipeline {
     private final CallQueue queue = new CallQueue();
@@ -26,6 +27,7 @@ final class WritePipeline {
 
     private long nextRequestNumber = 1;
     private boolean draining;
+    private @Nullable Member currentMember;
 
     /** Unregisters an evicted client id; precedes the next registration. */
     private Request.@Nullable Builder pendingUnregistration;
@@ -86,16 +88,21 @@ final class WritePipeline {
         draining = true;
     }
 
+    boolean hasUnsentCalls() {
+        return clientId != 0 && (draining ? !queue.isEmpty() : queue.hasUnsentCalls());
+    }
+
     @Nullable
-    Call peekSendable(ClientCore core, @Nullable NodeConnection primary, long nowNanos) {
-        if (clientId == 0 || (draining && queue.getInFlightCount() > 0)) {
+    Call peekSendable(ClientCore core, Member member, long nowNanos) {
+        if (clientId == 0 || ((draining || member != currentMember) && queue.getInFlightCount() > 0)) {
             return null;
         }
+        currentMember = member;
         if (draining) {
             draining = false;
             queue.rewind();
         }
-        Call call = queue.peekSendable(core, primary, nowNanos);
+        Call call = queue.peekSendable(core, nowNanos);
         boolean outsideWindow = call != null
                 && call.requestNumber == 0
                 && nextRequestNumber - getLowestPendingNumber() >= Limits.MAX_PENDING_WRITES_PER_CLIENT;
@@ -133,9 +140,8 @@ final class WritePipeline {
         // No write executes while a lower pending number has not, so one definite rejection covers all later writes.
         boolean followsRejectedWrite = false;
         for (Call call = queue.getHead(); call != null; call = call.next) {
-            boolean inFlight = call.requestId != 0;
-            followsRejectedWrite |= !inFlight && !call.outcomeUnknown;
-            call.outcomeUnknown |= inFlight && !followsRejectedWrite;
+            followsRejectedWrite |= !call.mayBeApplied();
+            call.outcomeUnknown |= !followsRejectedWrite;
             endAttempt.accept(call);
             call.requestNumber = 0;
             if (call.outcomeUnknown) {

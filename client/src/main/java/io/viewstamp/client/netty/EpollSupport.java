@@ -7,12 +7,9 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 
 /** The only class that refers to the optional epoll dependency. */
 final class EpollSupport {
-    /** @param timedOut the oldest unacknowledged segment has had a retransmission timeout */
-    record Retransmissions(long totalCount, boolean timedOut) {}
 
     private EpollSupport() {}
 
@@ -30,11 +27,5 @@ final class EpollSupport {
 
     static Channel createChannel() {
         return new EpollSocketChannel();
-    }
-
-    /** {@code channel} is open, and comes from {@link #createChannel}. */
-    static Retransmissions readRetransmissions(Channel channel) {
-        EpollTcpInfo info = ((EpollSocketChannel) channel).tcpInfo();
-        return new Retransmissions(info.totalRetrans(), info.retransmits() > 0);
     }
 }

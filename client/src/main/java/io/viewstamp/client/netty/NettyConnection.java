@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
@@ -43,9 +42,6 @@ final class NettyConnection implements Transport.Connection {
 
     private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
 
-    /** Without any loss, TCP's tail loss probes repeat up to 1% of the writes to a node that delays its ACKs. */
-    private static final int MAX_WRITES_PER_LOSS = 20;
-
     private static final Executor RESOLVER_EXECUTOR =
             Executors.newCachedThreadPool(new DefaultThreadFactory("viewstamp-client-dns", true));
 
@@ -59,8 +55,6 @@ final class NettyConnection implements Transport.Connection {
     /** Null whenever nothing waits, so that an idle connection holds no buffer. */
     private @Nullable ByteBuf outputBuffer;
 
-    private long retransmissionCount;
-    private long writeCountSincePoll;
     private boolean connected;
     private boolean flushScheduled;
     private boolean closed;
@@ -121,19 +115,6 @@ final class NettyConnection implements Transport.Connection {
     }
 
     @Override
-    public boolean pollPacketLoss() {
-        if (channel == null || channel instanceof NioSocketChannel || !channel.isActive()) {
-            return true;
-        }
-        EpollSupport.Retransmissions retransmissions = EpollSupport.readRetransmissions(channel);
-        boolean frequent =
-                (retransmissions.totalCount() - retransmissionCount) * MAX_WRITES_PER_LOSS > writeCountSincePoll;
-        retransmissionCount = retransmissions.totalCount();
-        writeCountSincePoll = 0;
-        return frequent || retransmissions.timedOut();
-    }
-
-    @Override
     public void close() {
         if (closed) {
             return;
@@ -163,6 +144,7 @@ final class NettyConnection implements Transport.Connection {
         connecting.addListener(future -> {
             if (future.isSuccess()) {
                 connected = true;
+                listener.onConnected();
                 flushOutput();
             } else {
                 onConnectFailed(bootstrap, addresses, port, future.cause());
@@ -191,7 +173,6 @@ final class NettyConnection implements Transport.Connection {
                 channel.write(buffer);
             }
             channel.flush();
-            writeCountSincePoll++;
         }
     }
 

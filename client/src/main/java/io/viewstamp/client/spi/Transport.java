@@ -16,11 +16,6 @@ public interface Transport {
         /** Sends {@code message} as one frame; buffers it while the connection is being established. */
         void send(MessageLite message);
 
-        /** Returns false if it is known that the connection has had no significant packet loss since the previous call. */
-        default boolean pollPacketLoss() {
-            return true;
-        }
-
         /** Closes the connection. The client ignores later calls to the listener. */
         void close();
     }
@@ -29,6 +24,9 @@ public interface Transport {
     interface Listener {
         /** Receives one frame without its length prefix. {@code frame} is valid only during this call. */
         void onFrame(ByteBuffer frame);
+
+        /** The host has accepted the connection, although the node may not have. */
+        default void onConnected() {}
 
         void onClosed(String reason);
 

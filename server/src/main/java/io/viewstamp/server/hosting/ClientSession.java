@@ -41,6 +41,7 @@ final class ClientSession implements ChannelListener {
 
     private final FramedChannel channel;
     private final boolean clusterIdReported;
+    private final int featureLevel;
     private final RequestAccess access;
     private final Loop loop;
     private final HostingContext context;
@@ -62,10 +63,12 @@ final class ClientSession implements ChannelListener {
             FramedChannel channel,
             Principal principal,
             long reportedClusterId,
+            int featureLevel,
             HostingContext context,
             List<ReplicaLoop> replicaLoops) {
         this.channel = channel;
         this.clusterIdReported = reportedClusterId != 0;
+        this.featureLevel = featureLevel;
         this.access = new RequestAccess(principal);
         this.loop = channel.getLoop();
         this.context = context;
@@ -95,13 +98,9 @@ final class ClientSession implements ChannelListener {
         }
         context.observer().onRequestReceived(loop.getIndex(), request, length);
         updateEvictability(request);
-        int weight = AdmissionControl.getWeight(length);
+        int weight = RequestLimit.getWeight(length);
         switch (request.getBodyCase()) {
-            case PING ->
-                send(Response.newBuilder()
-                        .setId(requestId)
-                        .setPing(Empty.getDefaultInstance())
-                        .build());
+            case PING -> answerPing(requestId);
             case RESOLVE, ADMIN -> dispatchToControlPlane(request, weight);
             case BODY_NOT_SET ->
                 send(Failures.createFailure(
@@ -110,11 +109,32 @@ final class ClientSession implements ChannelListener {
         }
     }
 
-    /** A connection without calls counts as a standby while its last request is a ping. */
+    /** A stalled loop cannot end its streams, so it delays the response, and the client moves them to another member. */
+    private void answerPing(long requestId) {
+        Response response = Response.newBuilder()
+                .setId(requestId)
+                .setPing(Empty.getDefaultInstance())
+                .build();
+        for (LoopSource source : sources) {
+            if (source != null && !source.local && source.replicaLoop.isTickOverdue()) {
+                if (!loop.tryPost(
+                        source.replicaLoop.getLoop(),
+                        1,
+                        4L * context.options().maxOpenRequests(),
+                        () -> source.send(response))) {
+                    channel.abort("a ping cannot be answered, because an event loop is stalled");
+                }
+                return;
+            }
+        }
+        send(response);
+    }
+
+    /** A connection without calls counts as a standby, unless its last request is a resolve, which calls will follow. */
     private void updateEvictability(Request request) {
         if (!hasCarriedCalls) {
             hasCarriedCalls = !(request.hasPing() || request.hasResolve() || request.hasLocatePrimary());
-            channel.setEvictable(request.hasPing());
+            channel.setEvictable(request.hasPing() || request.hasLocatePrimary());
         }
     }
 
@@ -154,14 +174,15 @@ final class ClientSession implements ChannelListener {
         }
         LoopSource source = getSource(context.transport().getLoopIndex(groupId));
         ReplicaLoop target = source.replicaLoop;
+        long arrivalNanos = replicaLoops.get(loop.getIndex()).estimateArrivalNanos();
         if (source.local) {
-            target.onRequest(request, weight, source);
+            target.onRequest(request, weight, arrivalNanos, source);
             return;
         }
         boolean streamControl = GroupRequests.isStreamControl(request);
-        long maxWeight =
-                context.options().maxOpenRequests() * (streamControl || AdmissionControl.isRenewal(request) ? 4L : 2L);
-        if (loop.tryPost(target.getLoop(), weight, maxWeight, () -> target.onRequest(request, weight, source))) {
+        long maxWeight = context.options().maxOpenRequests() * (streamControl || request.hasRenewSessions() ? 4L : 2L);
+        if (loop.tryPost(
+                target.getLoop(), weight, maxWeight, () -> target.onRequest(request, weight, arrivalNanos, source))) {
             return;
         }
         if (streamControl) {
@@ -171,7 +192,10 @@ final class ClientSession implements ChannelListener {
             send(Failures.createFailure(
                     request.getId(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled"));
         } else {
-            send(Failures.createOverloaded(request.getId(), "the event loop of the group is behind"));
+            send(Failures.createOverloaded(
+                    request.getId(),
+                    "node " + context.nodeName() + " has its limit of " + maxWeight
+                            + " requests queued for the event loop of the group"));
         }
     }
 
@@ -324,6 +348,11 @@ final class ClientSession implements ChannelListener {
         @Override
         boolean isWritable() {
             return uncreditedBytes < windowBytes;
+        }
+
+        @Override
+        int getFeatureLevel() {
+            return featureLevel;
         }
 
         @Override

@@ -1,48 +1,39 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.protocol.Write;
+import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.Caller;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.function.LongFunction;
+import io.viewstamp.statemachine.GroupService;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The open requests and streams of one connection to one group. A response to any other id is discarded. */
 final class GroupCaller implements Caller {
     private static final int MAX_STREAM_COUNT = 16_384;
 
-    /** A stream lives too long to count as load. */
-    private static final int STREAM_WEIGHT = 0;
-
-    private static final int NOT_OPEN = -1;
-
-    /** Marks a request within the allowance of its connection. */
-    private static final int WITHIN_ALLOWANCE = -2;
+    /** A shorter delay changes nothing in the client, and is not worth rebuilding the response. */
+    private static final long MIN_REPORTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final RequestSource source;
     private final GroupRequests requests;
-    private final AdmissionControl admission;
-    private final AdmissionControl.CallerAccount account;
-    private final Long2IntOpenHashMap weightsById = createWeightTable();
-    private final WriteGate writeGate = new WriteGate();
+    private final RequestLimit limit;
+    private final Loop loop;
+    private final Long2ObjectOpenHashMap<OpenRequest> openRequests = new Long2ObjectOpenHashMap<>(4);
+    private long openWeight;
     private int streamCount;
-    private long lastActiveIteration = -1;
+    private long lastArrivalIteration = -1;
+    private int arrivedWeight;
+    private @Nullable Response sentRouteNotice;
 
-    GroupCaller(
-            RequestSource source,
-            GroupRequests requests,
-            AdmissionControl admission,
-            AdmissionControl.GroupAccount groupAccount) {
+    GroupCaller(RequestSource source, GroupRequests requests, RequestLimit limit, Loop loop) {
         this.source = source;
         this.requests = requests;
-        this.admission = admission;
-        this.account = new AdmissionControl.CallerAccount(groupAccount);
-    }
-
-    private static Long2IntOpenHashMap createWeightTable() {
-        Long2IntOpenHashMap table = new Long2IntOpenHashMap(16);
-        table.defaultReturnValue(NOT_OPEN);
-        return table;
+        this.limit = limit;
+        this.loop = loop;
     }
 
     RequestSource getSource() {
@@ -53,84 +44,100 @@ final class GroupCaller implements Caller {
         return requests;
     }
 
-    /** Returns true at the first call in an iteration. */
-    boolean markActive(long iterationNumber) {
-        boolean first = lastActiveIteration != iterationNumber;
-        lastActiveIteration = iterationNumber;
-        return first;
+    /** Returns true for a client that is told the view, and so can be served by a backup without taking it for the primary. */
+    boolean acceptsAnyMember() {
+        return source.getFeatureLevel() > FeatureLevel.INITIAL && !source.isForwardingMember();
     }
 
-    boolean isOpen(long requestId) {
-        return weightsById.containsKey(requestId);
+    /** Returns the weight that has arrived in this iteration, {@code weight} included. */
+    int countArrival(int weight, long iterationNumber) {
+        arrivedWeight = weight + (lastArrivalIteration == iterationNumber ? arrivedWeight : 0);
+        lastArrivalIteration = iterationNumber;
+        return arrivedWeight;
     }
 
-    boolean isOpenStream(long requestId) {
-        return weightsById.get(requestId) == STREAM_WEIGHT;
+    @Nullable
+    OpenRequest findRequest(long requestId) {
+        return openRequests.get(requestId);
     }
 
-    boolean tryOpenRequest(long requestId, int weight, boolean renewal) {
-        if (admission.tryAcquireAllowance(source.getAccount(), weight)) {
-            weightsById.put(requestId, WITHIN_ALLOWANCE);
-            return true;
+    /** Returns null after it has sent a refusal. */
+    @Nullable
+    OpenRequest tryOpen(Request request, int weight, long arrivalNanos) {
+        boolean stream = GroupService.opensStream(request);
+        if (stream && streamCount >= MAX_STREAM_COUNT) {
+            source.send(Failures.createOverloaded(
+                    request.getId(), "the connection has its limit of " + MAX_STREAM_COUNT + " streams"));
+            return null;
         }
-        if (!admission.hasCapacity(account, renewal) && !source.isNode()) {
+        if (!limit.hasCapacity(openWeight, GroupRequests.hasPriority(request) || source.isForwardingMember())
+                && !source.isNode()) {
+            source.send(Failures.createOverloaded(request.getId(), limit.describeRefusal()));
+            return null;
+        }
+        OpenRequest opened = new OpenRequest(request, this, weight, arrivalNanos);
+        openRequests.put(request.getId(), opened);
+        streamCount += stream ? 1 : 0;
+        addWeight(weight);
+        return opened;
+    }
+
+    private void addWeight(int weight) {
+        limit.onCallerWeightChanged(openWeight, openWeight + weight);
+        openWeight += weight;
+    }
+
+    void finish(OpenRequest request) {
+        request.open = false;
+        openRequests.remove(request.request.getId());
+        streamCount -= GroupService.opensStream(request.request) ? 1 : 0;
+        addWeight(-request.weight);
+    }
+
+    List<OpenRequest> listOpenRequests() {
+        return List.copyOf(openRequests.values());
+    }
+
+    /** Returns true if the client had not been sent the group's latest view. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean sendRouteIfChanged() {
+        Response notice = requests.getRouteNotice();
+        if (notice == sentRouteNotice || notice == null || !acceptsAnyMember() || !source.isWritable()) {
             return false;
         }
-        weightsById.put(requestId, weight);
-        admission.addWeight(account, weight);
+        sentRouteNotice = notice;
+        source.send(notice);
         return true;
-    }
-
-    boolean tryOpenWrite(long requestId, int weight, Write write) {
-        if (writeGate.isBlocked(write)) {
-            return false;
-        }
-        boolean admitted = tryOpenRequest(requestId, weight, false);
-        writeGate.recordDecision(write, admitted);
-        return admitted;
-    }
-
-    boolean tryOpenStream(long requestId) {
-        if (streamCount >= MAX_STREAM_COUNT || !admission.hasCapacity(account, false)) {
-            return false;
-        }
-        weightsById.put(requestId, STREAM_WEIGHT);
-        streamCount++;
-        return true;
-    }
-
-    void finish(long requestId) {
-        int weight = weightsById.remove(requestId);
-        if (weight == STREAM_WEIGHT) {
-            streamCount--;
-        } else if (weight == WITHIN_ALLOWANCE) {
-            admission.releaseAllowance(source.getAccount());
-        } else if (weight != NOT_OPEN) {
-            admission.addWeight(account, -weight);
-        }
-    }
-
-    /** Ends everything that is open, with the response for its id unless that is null. */
-    void finishAll(LongFunction<@Nullable Response> responseFactory) {
-        for (long requestId : weightsById.keySet().toLongArray()) {
-            Response response = responseFactory.apply(requestId);
-            finish(requestId);
-            if (response != null) {
-                source.send(response);
-            }
-        }
     }
 
     @Override
     public void send(Response response) {
-        int weight = weightsById.get(response.getId());
-        if (weight == NOT_OPEN) {
+        OpenRequest request = openRequests.get(response.getId());
+        if (request == null) {
             return;
         }
-        if (weight != STREAM_WEIGHT || response.hasFailure()) {
-            finish(response.getId());
+        boolean first = request.weight > 0;
+        if (response.hasFailure() || !GroupService.opensStream(request.request)) {
+            finish(request);
+        } else if (first) {
+            addWeight(-request.weight);
+            request.weight = 0;
         }
-        source.send(response);
+        sendRouteIfChanged();
+        source.send(first ? addDelays(response, request) : response);
+    }
+
+    private Response addDelays(Response response, OpenRequest request) {
+        long delayNanos = loop.getNanoTime() - request.arrivalNanos;
+        if (delayNanos < MIN_REPORTED_DELAY_NANOS || source.getFeatureLevel() == FeatureLevel.INITIAL) {
+            return response;
+        }
+        // The response to a forwarded request already has the primary's queue delay.
+        return response.toBuilder()
+                .setServerDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(delayNanos))
+                .setQueueDelayMillis(
+                        response.getQueueDelayMillis() + (int) TimeUnit.NANOSECONDS.toMillis(request.queueDelayNanos))
+                .build();
     }
 
     @Override

@@ -3,101 +3,64 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import java.util.ArrayDeque;
+import io.viewstamp.replication.Replica;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.ServingMessage;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.HistoryPins;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Admits the requests to one local replica, and serves, redirects or parks each. A request is parked while the answer
- * is about to change, so a client learns the outcome of a view change at once and without polling. Writes have their
- * own queue, so reads and renewals do not wait for space in the log.
- *
- * <p>Each queue dispatches at most a quantum per loop iteration, and parks the rest. Every request on the loop takes
- * several iterations, so their length must not depend on the backlog of the busiest group. Renewals are exempt.
- * The quantum grows with the connections that were read in the iteration: a socket read costs about as much as a request,
- * so with a fixed quantum the loop would spend most of its time on requests that it only parks.
+ * Admits the requests to one local replica, and serves, forwards or redirects each. A request waits while the replica is
+ * between primaries, so that a view change delays it and does not fail it. Writes have their own queue, so that reads
+ * and renewals do not wait for space in the log.
  */
 final class GroupRequests {
-    /** A smaller quantum costs a busy group much of its throughput; see journal/overload.md. */
-    private static final int QUANTA_PER_ADMISSION_LIMIT = 16;
-
-    private static final int QUANTUM_WEIGHT_PER_ACTIVE_CALLER = 3;
+    private static final int TICKS_PER_PIN_REPORT = 10;
+    private static final long PIN_TIMEOUT_MILLIS = 3_000;
 
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
+    private final Loop loop;
     private final long maxParkNanos;
-    private final int minQuantumWeight;
-    private final HeldProbes heldProbes;
-    private final AdmissionControl.GroupAccount account = new AdmissionControl.GroupAccount();
     private final Set<GroupCaller> callers = new LinkedHashSet<>();
-    private final RequestQueue writes = new RequestQueue();
-    private final RequestQueue reads = new RequestQueue();
-    private final RequestQueue renewals = new RequestQueue();
-    private long iterationNumber;
+    private final Map<String, ForwardingMember> forwardingMembers = new HashMap<>();
+    private final RequestQueue priorityRequests;
+    private final RequestQueue reads;
+    private final RequestQueue writes;
+    private final RequestForwarder forwarder;
 
-    /** The callers that have sent a request in this iteration. */
-    private int activeCallerCount;
+    /** Of the latest view in which this replica was normal. */
+    private @Nullable Response routeNotice;
 
-    private boolean resumeScheduled;
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
-
-    private final class RequestQueue {
-        private final ArrayDeque<ParkedRequest> parkedRequests = new ArrayDeque<>(0);
-        private int dispatchedWeight;
-
-        void add(Request request, int weight, GroupCaller caller) {
-            drain();
-            if (!parkedRequests.isEmpty() || !tryDispatchWithinQuantum(request, weight, caller, true)) {
-                parkedRequests.add(new ParkedRequest(
-                        request, weight, caller, replicaLoop.getLoop().getNanoTime()));
-            }
-        }
-
-        void drain() {
-            while (!parkedRequests.isEmpty() && checkQuantum()) {
-                ParkedRequest parked = parkedRequests.remove();
-                boolean mayPark = replicaLoop.getLoop().getNanoTime() - parked.parkedNanos() < maxParkNanos;
-                if (parked.isOpen()
-                        && !tryDispatchWithinQuantum(parked.request(), parked.weight(), parked.caller(), mayPark)) {
-                    parkedRequests.addFirst(parked);
-                    return;
-                }
-            }
-        }
-
-        private boolean tryDispatchWithinQuantum(Request request, int weight, GroupCaller caller, boolean mayPark) {
-            boolean dispatched = checkQuantum() && tryDispatch(request, caller, mayPark);
-            dispatchedWeight += dispatched ? weight : 0;
-            return dispatched;
-        }
-
-        /** Returns false if this iteration's quantum is used up, and then schedules the next one. */
-        private boolean checkQuantum() {
-            updateIteration();
-            int quantumWeight = Math.max(minQuantumWeight, activeCallerCount * QUANTUM_WEIGHT_PER_ACTIVE_CALLER);
-            if (dispatchedWeight < quantumWeight || this == renewals) {
-                return true;
-            }
-            scheduleResume();
-            return false;
-        }
-    }
+    private long reportedPinRevision = HistoryPins.NO_REVISION;
+    private long tickCount;
 
     GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
         this.group = group;
-        this.heldProbes = new HeldProbes(group);
         this.replicaLoop = replicaLoop;
+        this.loop = replicaLoop.getLoop();
         this.maxParkNanos =
                 TimeUnit.MILLISECONDS.toNanos(replicaLoop.getContext().options().maxParkMillis());
-        this.minQuantumWeight =
-                Math.ceilDiv(replicaLoop.getContext().options().maxOpenRequests(), QUANTA_PER_ADMISSION_LIMIT);
+        this.priorityRequests = new RequestQueue(loop, this::tryDispatch);
+        this.reads = new RequestQueue(loop, this::tryDispatch);
+        this.writes = new RequestQueue(loop, this::tryDispatch);
+        this.forwarder = new RequestForwarder(group);
     }
 
     GroupCaller createCaller(RequestSource source) {
-        GroupCaller caller = new GroupCaller(source, this, replicaLoop.getAdmission(), account);
+        GroupCaller caller = new GroupCaller(source, this, replicaLoop.getRequestLimit(), loop);
         callers.add(caller);
         source.getCallers().put(group.getGroupId(), caller);
         return caller;
@@ -108,82 +71,84 @@ final class GroupRequests {
         return request.hasCancelStream() || request.hasRequestProgress();
     }
 
-    void onRequest(Request request, int weight, GroupCaller caller) {
-        long requestId = request.getId();
+    static boolean hasPriority(Request request) {
+        return request.hasRenewSessions() || request.hasWatchGrants();
+    }
+
+    void onRequest(Request request, int weight, long arrivalNanos, GroupCaller caller) {
+        OpenRequest existing = caller.findRequest(request.getId());
         if (isStreamControl(request)) {
-            onStreamControl(request, caller);
-            return;
-        }
-        if (caller.isOpen(requestId)) {
-            caller.getSource().abort("request id=" + requestId + " is already open");
-            return;
-        }
-        updateIteration();
-        activeCallerCount += caller.markActive(iterationNumber) ? 1 : 0;
-        boolean admitted = switch (request.getBodyCase()) {
-            case WATCH, OBSERVE_LEADER, OBSERVE_SHARD_SET, WATCH_GRANTS -> caller.tryOpenStream(requestId);
-            case WRITE -> caller.tryOpenWrite(requestId, weight, request.getWrite());
-            default -> caller.tryOpenRequest(requestId, weight, AdmissionControl.isRenewal(request));
-        };
-        if (!admitted) {
-            caller.getSource().send(Failures.createOverloaded(requestId, "the node has too many open requests"));
-            return;
-        }
-        if (request.hasLocatePrimary()) {
-            group.callReplica(replica -> replica.probePrimary());
-            if (heldProbes.tryHold(
-                    request, weight, caller, replicaLoop.getLoop().getNanoTime())) {
-                return;
+            if (existing != null && GroupService.opensStream(existing.request)) {
+                controlStream(request, existing);
+            }
+        } else if (existing != null) {
+            caller.getSource().abort("request id=" + request.getId() + " is already open");
+        } else {
+            OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
+            if (opened != null) {
+                (request.hasWrite() ? writes : hasPriority(request) ? priorityRequests : reads).add(opened);
             }
         }
-        RequestQueue queue = request.hasWrite() ? writes : AdmissionControl.isRenewal(request) ? renewals : reads;
-        queue.add(request, weight, caller);
     }
 
-    private void updateIteration() {
-        if (iterationNumber != replicaLoop.getLoop().getIterationNumber()) {
-            iterationNumber = replicaLoop.getLoop().getIterationNumber();
-            activeCallerCount = 0;
-            reads.dispatchedWeight = 0;
-            writes.dispatchedWeight = 0;
-            renewals.dispatchedWeight = 0;
-        }
-    }
-
-    private void onStreamControl(Request request, GroupCaller caller) {
-        if (!caller.isOpenStream(request.getId())) {
-            return;
-        }
+    private void controlStream(Request request, OpenRequest stream) {
         if (request.hasCancelStream()) {
-            caller.finish(request.getId());
+            stream.caller.finish(stream);
         }
-        reads.drain();
-        group.callServingService(service -> service.handle(request, caller));
+        group.callLoadedService(service -> service.handle(request, stream.caller));
     }
 
-    /** Returns false if the request should wait, which it never does unless {@code mayPark}. */
-    private boolean tryDispatch(Request request, GroupCaller caller, boolean mayPark) {
-        long requestId = request.getId();
+    void onServingMessage(String sender, ServingMessage message) {
+        switch (message.getBodyCase()) {
+            case FORWARDED_REQUEST ->
+                replicaLoop.onRequest(
+                        message.getForwardedRequest(),
+                        RequestLimit.getWeight(message.getSerializedSize()),
+                        replicaLoop.estimateArrivalNanos(),
+                        forwardingMembers.computeIfAbsent(sender, node -> new ForwardingMember(group, node)));
+            case RESPONSE -> forwarder.onResponse(message.getResponse());
+            case PINNED_REVISION ->
+                group.callLoadedService(service ->
+                        service.getHistoryPins().setMemberPin(sender, message.getPinnedRevision(), PIN_TIMEOUT_MILLIS));
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    /** Returns false if the request should wait. */
+    private boolean tryDispatch(OpenRequest open) {
+        Request request = open.request;
+        boolean mayWait = open.queueDelayNanos < maxParkNanos;
         boolean serving = group.isServing();
-        if (!serving && mayPark && isPrimaryExpected()) {
+        if (!serving && mayWait && isPrimaryExpected()) {
             return false;
         }
         if (request.hasLocatePrimary()) {
-            caller.send(Response.newBuilder()
-                    .setId(requestId)
+            group.callReplica(Replica::probePrimary);
+            open.caller.send(Response.newBuilder()
+                    .setId(request.getId())
                     .setRoute(group.getRoute())
                     .build());
         } else if (!serving) {
-            caller.send(replicaLoop.createRedirect(requestId, group.getGroupId(), group.getRoute()));
-        } else if (request.hasWrite() && !group.isAcceptingWrites()) {
-            if (mayPark) {
-                return false;
-            }
-            caller.send(Failures.createOverloaded(requestId, "the log of the group is full"));
+            dispatchAsBackup(open);
+        } else if (!request.hasWrite() || group.isAcceptingWrites()) {
+            group.handleRequest(request, open.caller);
+        } else if (mayWait) {
+            return false;
         } else {
-            group.handleRequest(request, caller);
+            open.refuseAsOverloaded("the log of the group is full");
         }
         return true;
+    }
+
+    private void dispatchAsBackup(OpenRequest open) {
+        String primary = open.caller.acceptsAnyMember() ? group.findPrimaryForForwarding() : null;
+        if (primary == null) {
+            open.caller.send(replicaLoop.createRedirect(open.request.getId(), group.getGroupId(), group.getRoute()));
+        } else if (GroupService.needsPrimary(open.request)) {
+            forwarder.forward(open, primary);
+        } else {
+            group.handleRequest(open.request, open.caller);
+        }
     }
 
     /** A replica that has long been without a primary may be cut off, and must not hold up every client. */
@@ -192,7 +157,7 @@ final class GroupRequests {
             awaitingPrimary = false;
             return false;
         }
-        long nowNanos = replicaLoop.getLoop().getNanoTime();
+        long nowNanos = loop.getNanoTime();
         if (!awaitingPrimary) {
             awaitingPrimary = true;
             awaitingSinceNanos = nowNanos;
@@ -201,44 +166,68 @@ final class GroupRequests {
     }
 
     boolean hasParkedRequests() {
-        return !(heldProbes.isEmpty()
-                && writes.parkedRequests.isEmpty()
-                && reads.parkedRequests.isEmpty()
-                && renewals.parkedRequests.isEmpty());
+        return !(priorityRequests.isEmpty() && reads.isEmpty() && writes.isEmpty());
     }
 
-    /** Dispatches the parked requests that can proceed or have waited too long. */
+    /** Dispatches the queued requests that can proceed or have waited too long. */
     void resume() {
         awaitingPrimary = awaitingPrimary && group.isBetweenPrimaries();
-        while (heldProbes.hasDueProbe(replicaLoop.getLoop().getNanoTime())) {
-            ParkedRequest probe = heldProbes.removeOldest();
-            if (probe.isOpen()) {
-                reads.add(probe.request(), probe.weight(), probe.caller());
-            }
-        }
-        renewals.drain();
+        priorityRequests.drain();
         reads.drain();
         writes.drain();
     }
 
-    private void scheduleResume() {
-        if (!resumeScheduled) {
-            resumeScheduled = true;
-            replicaLoop.getLoop().runInNextIteration(() -> {
-                resumeScheduled = false;
-                resume();
-            });
+    @Nullable
+    Response getRouteNotice() {
+        return routeNotice;
+    }
+
+    /** The epoch, the view or the status of the replica has changed. */
+    void onStatusChanged(ReplicaReport report) {
+        forwarder.abandonRequests();
+        if (report.status() == ReplicaStatus.NORMAL) {
+            Response notice =
+                    Response.newBuilder().setRouteChange(group.getRoute()).build();
+            if (!Objects.equals(notice, routeNotice)) {
+                routeNotice = notice;
+                replicaLoop.getRouteNotifier().addCallers(callers);
+            }
+        }
+    }
+
+    /** Messages to and from the primary may have been lost. */
+    void onPrimaryReconnected() {
+        forwarder.abandonRequests();
+    }
+
+    void tick() {
+        if (forwarder.checkTimeout()) {
+            group.callReplica(Replica::probePrimary);
+        }
+        String primary = callers.isEmpty() ? null : group.findPrimaryForForwarding();
+        if (primary != null) {
+            reportPinnedRevision(primary);
+        }
+    }
+
+    /** Only the primary compacts the history, so it must know what the readers of a backup need. */
+    private void reportPinnedRevision(String primary) {
+        long revision = group.getState().getService().getHistoryPins().getOldestPinnedRevision();
+        if (revision < reportedPinRevision
+                || (reportedPinRevision != HistoryPins.NO_REVISION && ++tickCount % TICKS_PER_PIN_REPORT == 0)) {
+            reportedPinRevision = revision;
+            group.sendServingMessage(primary, ServingMessage.newBuilder().setPinnedRevision(revision));
         }
     }
 
     void onCallerWritable(GroupCaller caller) {
-        group.callServingService(service -> service.onCallerWritable(caller));
+        group.callLoadedService(service -> service.onCallerWritable(caller));
     }
 
     void onCallerClosed(GroupCaller caller) {
         removeCaller(caller);
-        caller.finishAll(_ -> null);
-        group.callServingService(service -> service.onCallerClosed(caller));
+        caller.listOpenRequests().forEach(caller::finish);
+        group.callLoadedService(service -> service.onCallerClosed(caller));
     }
 
     private void removeCaller(GroupCaller caller) {
@@ -248,14 +237,13 @@ final class GroupRequests {
 
     /** Ends every open request without the service's help, and so without knowing which writes reached the log. */
     void abortAll(String reason) {
-        heldProbes.clear();
-        List.of(writes, reads, renewals).forEach(queue -> queue.parkedRequests.clear());
         for (GroupCaller caller : List.copyOf(callers)) {
             removeCaller(caller);
-            caller.finishAll(requestId -> Failures.createFailure(
-                    requestId,
-                    caller.isOpenStream(requestId) ? FailureCode.NOT_PRIMARY : FailureCode.OUTCOME_UNKNOWN,
-                    reason));
+            for (OpenRequest open : caller.listOpenRequests()) {
+                FailureCode code =
+                        GroupService.opensStream(open.request) ? FailureCode.NOT_PRIMARY : FailureCode.OUTCOME_UNKNOWN;
+                caller.send(Failures.createFailure(open.request.getId(), code, reason));
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Route;
@@ -16,6 +17,7 @@ import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.DataPlane.HostedReplica;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.storage.GroupStorage;
@@ -153,8 +155,8 @@ final class HostedGroup implements ReplicaHost {
     }
 
     void delete() {
-        callServingService(GroupService::stopServing);
-        callServingService(GroupService::stopReads);
+        callLoadedService(GroupService::stopServing);
+        callLoadedService(GroupService::stopReads);
         deleted = true;
         closeReplica();
         requests.abortAll("group " + groupId + " is deleted");
@@ -254,8 +256,8 @@ final class HostedGroup implements ReplicaHost {
         callReplica(_ -> action.accept(state.getService()));
     }
 
-    void callServingService(Consumer<GroupService> action) {
-        if (isServing()) {
+    void callLoadedService(Consumer<GroupService> action) {
+        if (!state.isLoading()) {
             callService(action);
         }
     }
@@ -311,6 +313,9 @@ final class HostedGroup implements ReplicaHost {
                         || report.configuration().members().contains(node)
                         || report.configuration().previousMembers().contains(node))) {
             callReplica(running -> running.onPeerConnected(node));
+            if (report != null && report.primary().equals(node)) {
+                requests.onPrimaryReconnected();
+            }
         }
     }
 
@@ -321,15 +326,14 @@ final class HostedGroup implements ReplicaHost {
 
     void tick() {
         peerLevels.tick();
+        requests.tick();
         callReplica(running -> {
             running.tick();
             updateBudget(running);
             if (state.isLoading()) {
                 return;
             }
-            if (isServing()) {
-                state.getService().tick();
-            }
+            state.getService().tick();
             checkpoints.maintain(running, state.getService());
             replicaLoop.getHistoryBudget().addGroup(state.getService().getHistoryBytes());
         });
@@ -379,6 +383,7 @@ final class HostedGroup implements ReplicaHost {
     private void publishStatus() {
         HostedReplica hosted = describe();
         if (hosted != null && !deleted) {
+            requests.onStatusChanged(hosted.report());
             statusLog.logChange(hosted.report(), context.routes().find(groupId));
             context.observer().onReplicaChanged(groupId, hosted.report());
             replicaLoop.callControlPlane(controlPlane -> controlPlane.onReplicaChanged(hosted));
@@ -422,6 +427,22 @@ final class HostedGroup implements ReplicaHost {
             case NORMAL -> report.primary().equals(context.nodeName()) || !isReachable(report.primary());
             case RECOVERING, LEARNER, RETIRING, RETIRED -> false;
         };
+    }
+
+    /** Returns the primary if this replica is a backup that can serve clients with its help, or else null. */
+    @Nullable
+    String findPrimaryForForwarding() {
+        return report != null
+                        && report.status() == ReplicaStatus.NORMAL
+                        && state.getFeatureLevel() > FeatureLevel.INITIAL
+                        && !report.primary().equals(context.nodeName())
+                        && isReachable(report.primary())
+                ? report.primary()
+                : null;
+    }
+
+    void sendServingMessage(String node, ServingMessage.Builder message) {
+        context.transport().sendServingMessage(loop, node, groupId, message.build());
     }
 
     Route getRoute() {
@@ -494,6 +515,11 @@ final class HostedGroup implements ReplicaHost {
         statusChanged = true;
         requestFlush();
         state.setReplicaServing(nowServing);
+    }
+
+    @Override
+    public void onReadsAbandoned() {
+        state.stopReads();
     }
 
     @Override

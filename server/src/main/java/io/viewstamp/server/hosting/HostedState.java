@@ -72,6 +72,10 @@ final class HostedState implements ServiceContext {
                     "the state of group " + group.getGroupId() + " is replaced while it is serving");
         }
         setStreamUsage(0, 0);
+        if (group.isRunning()) {
+            group.getReplica().discardReads();
+            stopReads();
+        }
         service = newService;
         loader = newLoader;
     }
@@ -79,6 +83,12 @@ final class HostedState implements ServiceContext {
     /** A state that is not loaded yet counts as having the lowest level. */
     int getFeatureLevel() {
         return service == null ? FeatureLevel.INITIAL : service.getFeatureLevel();
+    }
+
+    void stopReads() {
+        if (service != null) {
+            service.stopReads();
+        }
     }
 
     boolean isLoading() {
@@ -124,7 +134,6 @@ final class HostedState implements ServiceContext {
             getService().startServing();
         } else if (!isLoading()) {
             getService().stopServing();
-            getService().stopReads();
         }
     }
 
@@ -168,28 +177,28 @@ final class HostedState implements ServiceContext {
     }
 
     @Override
+    public void awaitCurrentState(Runnable action) {
+        group.getReplica().awaitCurrentState(action);
+    }
+
+    @Override
     public void runAtIterationEnd(Runnable action) {
-        group.getLoop().defer(createServingTask(action));
+        group.getLoop().defer(createServiceTask(action));
     }
 
     @Override
     public void runInNextIteration(Runnable action) {
-        group.getLoop().runInNextIteration(createServingTask(action));
+        group.getLoop().runInNextIteration(createServiceTask(action));
     }
 
     @Override
     public void runInBackground(Runnable action) {
-        GroupService owner = getService();
-        group.getLoop().runInNextIteration(() -> {
-            if (hasService(owner)) {
-                group.callService(_ -> action.run());
-            }
-        });
+        runInNextIteration(action);
     }
 
-    private Runnable createServingTask(Runnable action) {
+    private Runnable createServiceTask(Runnable action) {
         GroupService owner = getService();
-        return () -> group.callServingService(current -> {
+        return () -> group.callLoadedService(current -> {
             if (current.equals(owner)) {
                 action.run();
             }

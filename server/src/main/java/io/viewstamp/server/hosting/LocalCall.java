@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.transport.Loop;
 import java.util.function.Consumer;
@@ -25,6 +26,12 @@ final class LocalCall extends RequestSource {
     @Override
     boolean isWritable() {
         return true;
+    }
+
+    /** The control plane addresses the primary, and expects nothing but the response. */
+    @Override
+    int getFeatureLevel() {
+        return FeatureLevel.INITIAL;
     }
 
     @Override

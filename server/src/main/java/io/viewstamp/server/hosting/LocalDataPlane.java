@@ -267,7 +267,8 @@ final class LocalDataPlane implements DataPlane {
                 request.getGroupId(),
                 owner -> owner.onRequest(
                         request,
-                        AdmissionControl.getWeight(request.getSerializedSize()),
+                        RequestLimit.getWeight(request.getSerializedSize()),
+                        runtime.getNanoTime(),
                         new LocalCall(owner.getLoop(), controlLoop, callback)));
     }
 }

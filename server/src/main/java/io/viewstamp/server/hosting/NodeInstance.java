@@ -15,6 +15,7 @@ import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.ChannelListener;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.server.transport.TransportListener;
 import io.viewstamp.storage.Storage;
@@ -234,8 +235,23 @@ public final class NodeInstance {
             ReplicaLoop owner = getOwner(groupId);
             if (owner.getLoop().equals(loop)) {
                 owner.onMessage(node, groupId, envelope);
-            } else if (!loop.tryPost(
-                    owner.getLoop(), 1, MAX_FORWARDED_MESSAGE_COUNT, () -> owner.onMessage(node, groupId, envelope))) {
+            } else {
+                postToOwner(loop, groupId, () -> owner.onMessage(node, groupId, envelope));
+            }
+        }
+
+        @Override
+        public void onServingMessage(Loop loop, String node, long groupId, ServingMessage message) throws IOException {
+            ReplicaLoop owner = getOwner(groupId);
+            if (owner.getLoop().equals(loop)) {
+                owner.onServingMessage(node, groupId, message);
+            } else {
+                postToOwner(loop, groupId, () -> owner.onServingMessage(node, groupId, message));
+            }
+        }
+
+        private void postToOwner(Loop loop, long groupId, Runnable task) throws IOException {
+            if (!loop.tryPost(getOwner(groupId).getLoop(), 1, MAX_FORWARDED_MESSAGE_COUNT, task)) {
                 throw new IOException("the event loop of group " + groupId + " is behind");
             }
         }
@@ -246,8 +262,10 @@ public final class NodeInstance {
         }
 
         @Override
-        public ChannelListener onClientConnected(FramedChannel channel, Principal principal, long reportedClusterId) {
-            ClientSession session = new ClientSession(channel, principal, reportedClusterId, context, replicaLoops);
+        public ChannelListener onClientConnected(
+                FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel) {
+            ClientSession session =
+                    new ClientSession(channel, principal, reportedClusterId, featureLevel, context, replicaLoops);
             context.routes().addClient(session);
             return session;
         }

@@ -9,6 +9,7 @@ import io.viewstamp.replication.Envelope;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.DataPlane.HostedReplica;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.ServingMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -35,16 +36,18 @@ final class ReplicaLoop {
     private final Loop loop;
     private final HostingContext context;
     private final DurabilityQueue durability;
-    private final AdmissionControl admission;
+    private final RequestLimit requestLimit;
     private final HistoryBudget historyBudget;
     private final DownloadScheduler downloads;
     private final Long2ObjectMap<HostedGroup> groups = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet deletedGroupIds = new LongOpenHashSet();
     private final LongSet reportedUnknownGroupIds = new LongOpenHashSet();
     private final Set<String> unreachableNodes = new HashSet<>();
+    private final RouteNotifier routeNotifier = new RouteNotifier();
     private final StallMeter stallMeter = new StallMeter();
     private int runningCheckpointCount;
     private long tickCount;
+    private long lastTickDelayNanos;
     private boolean storageBacklogged;
     private boolean reported;
 
@@ -57,7 +60,7 @@ final class ReplicaLoop {
         this.loop = loop;
         this.context = context;
         this.durability = new DurabilityQueue(loop);
-        this.admission = new AdmissionControl(context.options().maxOpenRequests());
+        this.requestLimit = new RequestLimit(context.options().maxOpenRequests());
         this.downloads = new DownloadScheduler(context.options().bulkBytesPerSecond());
         this.historyBudget = new HistoryBudget(
                 context.options().historyBudgetBytes(),
@@ -87,8 +90,12 @@ final class ReplicaLoop {
         return downloads;
     }
 
-    AdmissionControl getAdmission() {
-        return admission;
+    RequestLimit getRequestLimit() {
+        return requestLimit;
+    }
+
+    RouteNotifier getRouteNotifier() {
+        return routeNotifier;
     }
 
     /** Does nothing before the reports for the control plane's start have been taken, as those supersede it. */
@@ -156,6 +163,8 @@ final class ReplicaLoop {
             ticking = false;
             return;
         }
+        lastTickDelayNanos = loop.getNanoTime() - nextTickNanos;
+        routeNotifier.sendNextNotices();
         scheduleTick();
         storageBacklogged = context.storage().getPendingBytes() > MAX_PENDING_STORAGE_BYTES;
         for (HostedGroup group : groups.values()) {
@@ -178,6 +187,12 @@ final class ReplicaLoop {
         long nowNanos = loop.getNanoTime();
         long timerNanos = ticking ? nextTickNanos : nextWatchdogNanos;
         return stallMeter.measureStallNanos(loop.getStartedTaskCount(), nowNanos - timerNanos, nowNanos);
+    }
+
+    /** Returns when a request that is read now reached its socket, where it has waited about as long as a timer does. */
+    long estimateArrivalNanos() {
+        long nowNanos = loop.getNanoTime();
+        return ticking ? Math.min(nextTickNanos, nowNanos - Math.max(0, lastTickDelayNanos)) : nowNanos;
     }
 
     /** Callable from any thread. */
@@ -225,7 +240,14 @@ final class ReplicaLoop {
         }
     }
 
-    void onRequest(Request request, int weight, RequestSource source) {
+    void onServingMessage(String sender, long groupId, ServingMessage message) {
+        HostedGroup group = groups.get(groupId);
+        if (group != null) {
+            group.getRequests().onServingMessage(sender, message);
+        }
+    }
+
+    void onRequest(Request request, int weight, long arrivalNanos, RequestSource source) {
         long groupId = request.getGroupId();
         GroupCaller caller = source.getCallers().get(groupId);
         if (caller == null) {
@@ -238,7 +260,7 @@ final class ReplicaLoop {
             }
             caller = group.getRequests().createCaller(source);
         }
-        caller.getRequests().onRequest(request, weight, caller);
+        caller.getRequests().onRequest(request, weight, arrivalNanos, caller);
     }
 
     private Response createNotHostedFailure(long requestId, long groupId) {

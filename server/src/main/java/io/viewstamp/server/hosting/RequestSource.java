@@ -8,7 +8,6 @@ import java.util.List;
 /** A client connection or the control plane, as one replica loop sees it. Used on that loop only. */
 abstract class RequestSource {
     private final Long2ObjectMap<GroupCaller> callers = new Long2ObjectOpenHashMap<>(2);
-    private final AdmissionControl.ConnectionAccount account = new AdmissionControl.ConnectionAccount();
 
     /** Never calls back into a service. */
     abstract void send(Response response);
@@ -17,16 +16,19 @@ abstract class RequestSource {
 
     abstract boolean isNode();
 
+    abstract int getFeatureLevel();
+
+    /** Returns true for another member, which has admitted the requests, and which knows the view. */
+    boolean isForwardingMember() {
+        return false;
+    }
+
     /** Ends the connection because its client has violated the protocol. */
     abstract void abort(String detail);
 
     /** Returns the callers by group id. */
     final Long2ObjectMap<GroupCaller> getCallers() {
         return callers;
-    }
-
-    final AdmissionControl.ConnectionAccount getAccount() {
-        return account;
     }
 
     final void notifyWritable() {

@@ -95,7 +95,10 @@ final class InboundHandshake implements ChannelListener {
                     transport.getSettings().clientConnections().describeRefusal());
         } else if (!hello.hasPeer()) {
             channel.send(reply);
-            channel.setListener(transport.getListener().onClientConnected(channel, principal, reply.getClusterId()));
+            channel.setListener(transport
+                    .getListener()
+                    .onClientConnected(
+                            channel, principal, reply.getClusterId(), FeatureLevel.negotiate(hello.getFeatureLevel())));
         } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
                 && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");

@@ -13,6 +13,9 @@ import java.util.Arrays;
 
 /** The receiving end of a {@link PeerLink}. */
 final class InboundPeer implements ChannelListener {
+    /** No replication message starts with this byte, as its epoch would be negative. */
+    static final byte SERVING_MESSAGE_MARKER = (byte) 0x80;
+
     private static final int MAX_FRAME_BYTES = 64 * 1024 * 1024;
 
     /** Several keepalive intervals: the sender has replaced this connection, and its close did not get through. */
@@ -54,6 +57,13 @@ final class InboundPeer implements ChannelListener {
             return;
         }
         long groupId = input.readLong();
+        if (input.available() > 0 && buffer[offset + Long.BYTES] == SERVING_MESSAGE_MARKER) {
+            int headerBytes = Long.BYTES + 1;
+            ServingMessage message =
+                    ServingMessage.parser().parseFrom(buffer, offset + headerBytes, length - headerBytes);
+            transport.getListener().onServingMessage(channel.getLoop(), node, groupId, message);
+            return;
+        }
         Envelope envelope = MessageCodec.decode(input);
         if (input.available() != 0) {
             throw new IOException(input.available() + " bytes follow a replication message from node " + node);

@@ -66,6 +66,16 @@ final class PeerConnections {
         link.send(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
     }
 
+    void sendServingMessage(String node, long groupId, ServingMessage message) {
+        encodeBuffer
+                .clear()
+                .writeLong(groupId)
+                .writeByte(InboundPeer.SERVING_MESSAGE_MARKER)
+                .writeBytes(message.toByteArray());
+        getLink(node, Purpose.REPLICATION)
+                .send(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
+    }
+
     void retryNow(String node) {
         for (Map<String, PeerLink> table : List.of(links, stateTransferLinks)) {
             PeerLink link = table.get(node);

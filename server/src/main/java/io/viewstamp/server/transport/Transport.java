@@ -157,6 +157,11 @@ public final class Transport {
         getConnections(loop).getLink(node, Purpose.REPLICATION).keepConnected();
     }
 
+    /** Called on the replica loop {@code loop}, for a group with feature level 2. */
+    public void sendServingMessage(Loop loop, String node, long groupId, ServingMessage message) {
+        getConnections(loop).sendServingMessage(node, groupId, message);
+    }
+
     PeerConnections getConnections(Loop loop) {
         return peerConnections.get(loop.getIndex());
     }

@@ -18,9 +18,13 @@ public interface TransportListener {
     /** Runs on {@code loop}, which need not be the group's. An exception closes the connection. */
     void onReplicationMessage(Loop loop, String node, long groupId, Envelope envelope) throws IOException;
 
+    /** As {@link #onReplicationMessage}. */
+    void onServingMessage(Loop loop, String node, long groupId, ServingMessage message) throws IOException;
+
     /** Runs on {@code loop}: messages between its replicas and {@code node} may have been lost, and can flow again. */
     void onReplicationConnected(Loop loop, String node);
 
     /** Runs on the channel's loop, and returns the protocol of a client that has completed its handshake. */
-    ChannelListener onClientConnected(FramedChannel channel, Principal principal, long reportedClusterId);
+    ChannelListener onClientConnected(
+            FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel);
 }

@@ -131,7 +131,11 @@ class PeerLinkTest {
         }
 
         @Override
-        public ChannelListener onClientConnected(FramedChannel channel, Principal principal, long reportedClusterId) {
+        public void onServingMessage(Loop loop, String node, long groupId, ServingMessage message) {}
+
+        @Override
+        public ChannelListener onClientConnected(
+                FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel) {
             throw new AssertionError("the transport does not listen");
         }
     }

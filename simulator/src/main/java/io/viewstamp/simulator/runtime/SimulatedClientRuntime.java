@@ -3,7 +3,9 @@ package io.viewstamp.simulator.runtime;
 import com.google.protobuf.MessageLite;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.Transport;
+import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,14 +17,10 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
     private final SimulatedNetwork network;
     private final SimulatedLoop loop;
 
-    /** The share of polls that report packet loss, independently of the network: a proxy hides loss, and NIO assumes it. */
-    private final int lossReportPercent;
-
     public SimulatedClientRuntime(SimulatedProcess process, SimulatedNetwork network) {
         this.process = process;
         this.network = network;
         loop = SimulatedLoop.createEventLoop(process);
-        lossReportPercent = 50 * process.getRandom().nextInt(3);
     }
 
     @Override
@@ -82,11 +80,6 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
         }
 
         @Override
-        public boolean pollPacketLoss() {
-            return Randomness.drawPercent(process.getRandom(), lossReportPercent);
-        }
-
-        @Override
         public void close() {
             closed = true;
             if (socket != null) {
@@ -97,6 +90,7 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
         @Override
         public void onOpen(io.viewstamp.server.runtime.Connection connection) {
             socket = connection;
+            listener.onConnected();
             connection.setMaxFrameBytes(Integer.MAX_VALUE);
             if (closed) {
                 connection.close();

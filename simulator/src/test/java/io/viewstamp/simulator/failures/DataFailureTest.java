@@ -73,6 +73,7 @@ class DataFailureTest extends ScriptedFailureTest {
         observer.getValue("counter");
 
         cluster.network.blockLink(primary, client.host, 60 * Scheduler.SECOND);
+        backups.forEach(backup -> cluster.network.blockLink(backup, client.host, 2 * Scheduler.SECOND));
         // A second execution would find another value, and so report a false condition.
         List<CompletableFuture<TransactionResult>> increments = client.startCalls(
                 20,

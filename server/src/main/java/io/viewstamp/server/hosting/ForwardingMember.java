@@ -1,0 +1,46 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.server.transport.ServingMessage;
+
+/** The requests that one backup forwards. They come from clients, so they never have a node's rights. */
+final class ForwardingMember extends RequestSource {
+    private final HostedGroup group;
+    private final String node;
+
+    ForwardingMember(HostedGroup group, String node) {
+        this.group = group;
+        this.node = node;
+    }
+
+    @Override
+    void send(Response response) {
+        group.sendServingMessage(node, ServingMessage.newBuilder().setResponse(response));
+    }
+
+    @Override
+    boolean isWritable() {
+        return true;
+    }
+
+    @Override
+    boolean isNode() {
+        return false;
+    }
+
+    @Override
+    int getFeatureLevel() {
+        return FeatureLevel.CURRENT;
+    }
+
+    @Override
+    boolean isForwardingMember() {
+        return true;
+    }
+
+    @Override
+    void abort(String detail) {
+        throw new IllegalStateException("node " + node + " forwarded an invalid request: " + detail);
+    }
+}

@@ -1,0 +1,33 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.Request;
+import java.util.concurrent.TimeUnit;
+
+/** An admitted request until its response, or a stream until its end. */
+final class OpenRequest {
+    final Request request;
+    final GroupCaller caller;
+    final long arrivalNanos;
+
+    /** 0 once a stream is established, as it lives too long to count as load. */
+    int weight;
+
+    long queueDelayNanos;
+    boolean open = true;
+
+    OpenRequest(Request request, GroupCaller caller, int weight, long arrivalNanos) {
+        this.request = request;
+        this.caller = caller;
+        this.weight = weight;
+        this.arrivalNanos = arrivalNanos;
+    }
+
+    long getTimeoutNanos() {
+        long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
+        return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    }
+
+    void refuseAsOverloaded(String message) {
+        caller.send(Failures.createOverloaded(request.getId(), message));
+    }
+}

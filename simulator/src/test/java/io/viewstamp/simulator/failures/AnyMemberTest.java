@@ -1,0 +1,161 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.OutcomeUnknownException;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.statemachine.NamespaceOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Backups serve reads and streams, and forward writes and renewals. */
+class AnyMemberTest extends ScriptedFailureTest {
+    private final List<Long> eventRevisions = new ArrayList<>();
+
+    /** Returns a client that reaches only the first backup. */
+    private ScriptedClient connectToBackup() {
+        ScriptedClient remote = new ScriptedClient(cluster, "remote");
+        remote.disconnectFrom(List.of(primary, backups.getLast()), 600_000);
+        remote.getValue("key");
+        return remote;
+    }
+
+    private void startWatch(ScriptedClient watcher) {
+        watcher.await(
+                watcher.namespace.watchAsync(KeyRange.prefix("key"), 0, event -> eventRevisions.add(event.revision())));
+    }
+
+    @Test
+    void clientThatReachesOnlyABackupLeadsWritesAndWatches() {
+        startCluster();
+        ScriptedClient remote = connectToBackup();
+        Leadership leadership = remote.becomeLeader();
+        startWatch(remote);
+
+        List<Long> revisions = List.of(remote.put("key", "remote"), client.put("key", "local"));
+        assertThat(remote.getValue("key")).isEqualTo("local");
+        cluster.runForMillis(5 * ScriptedClient.TTL_MILLIS);
+
+        assertThat(eventRevisions).isEqualTo(revisions);
+        assertThat(leadership.isLeader()).isTrue();
+        assertThat(client.findPrimary()).isEqualTo(primary);
+    }
+
+    @Test
+    void forwardedWritesApplyOnceAndInOrderAcrossAViewChange() {
+        startCluster();
+        ScriptedClient remote = connectToBackup();
+        startWatch(remote);
+
+        List<CompletableFuture<Long>> writes = remote.startCalls(200, 1, index -> {
+            if (index == 100) {
+                cluster.getNode(primary).kill();
+            }
+            return remote.namespace.putAsync("key", "v" + index);
+        });
+        List<Long> revisions = writes.stream().map(remote::await).toList();
+
+        assertThat(remote.getValue("key")).isEqualTo("v199");
+        cluster.runForMillis(100);
+        assertThat(eventRevisions).isEqualTo(revisions);
+    }
+
+    @Test
+    void pipelineLeavesAPausedMemberWithoutWaitingForIt() {
+        startCluster();
+        startWatch(client);
+        long startMillis = cluster.getNowMillis();
+
+        List<CompletableFuture<Long>> writes = client.startCalls(200, 1, index -> {
+            if (index == 100) {
+                cluster.getNode(primary).pause(20_000);
+            }
+            return client.namespace.putAsync("key", "v" + index);
+        });
+        List<Long> revisions = writes.stream().map(client::await).toList();
+
+        assertThat(cluster.getNowMillis() - startMillis).isLessThan(2_000);
+        cluster.runForMillis(25_000);
+        assertThat(eventRevisions).isEqualTo(revisions);
+    }
+
+    @Test
+    void forwardedWriteThatCommitsUnseenIsNeverReportedAsNotApplied() {
+        startCluster();
+        ScriptedClient remote = connectToBackup();
+        remote.put("key", "old");
+        cluster.network.blockLink(primary, backups.getFirst(), 20 * Scheduler.SECOND);
+
+        CompletableFuture<Long> write =
+                remote.namespace.withTimeout(Duration.ofSeconds(10)).putAsync("key", "new");
+
+        assertThatThrownBy(() -> remote.await(write)).cause().isInstanceOf(OutcomeUnknownException.class);
+        assertThat(client.getValue("key")).isEqualTo("new");
+    }
+
+    @Test
+    void watchLeavesABackupThatIsCutOffFromThePrimary() {
+        startCluster();
+        ScriptedClient watcher = new ScriptedClient(cluster, "watcher");
+        watcher.disconnectFrom(List.of(primary, backups.getLast()), 10_000);
+        startWatch(watcher);
+        cluster.runForMillis(12_000);
+
+        cluster.partition(backups.getFirst());
+        long revision = client.put("key", "value");
+        cluster.runForMillis(5_000);
+
+        assertThat(eventRevisions).containsExactly(revision);
+    }
+
+    @Test
+    void forwardedLifecycleCommandDoesNotCountAsANodes() {
+        startCluster();
+        ScriptedClient remote = connectToBackup();
+
+        CompletableFuture<?> seal = remote.namespace
+                .getRaw()
+                .execute(
+                        Command.newBuilder().setSeal(Empty.getDefaultInstance()).build());
+
+        assertThatThrownBy(() -> remote.await(seal)).hasMessageContaining("accepted from nodes only");
+        assertThat(client.put("key", "value")).isPositive();
+    }
+
+    @Test
+    void pagedListOnABackupKeepsItsRevisionFromBeingCompacted() {
+        startCluster(
+                createOptions(new NamespaceOptions(16 << 20, 5_000, 100, 1 << 20, 50_000), 1 << 20, 1 << 30, 1000));
+        ScriptedClient remote = connectToBackup();
+        IntStream.range(0, 3).forEach(index -> client.put("key" + index, "old"));
+        RangeRequest.Builder page = RangeRequest.newBuilder()
+                .setKey(ByteString.copyFromUtf8("key"))
+                .setRangeEnd(ByteString.copyFromUtf8("kez"))
+                .setLimit(1);
+        Supplier<RangeResponse> readPage = () -> remote.await(remote.namespace
+                        .getRaw()
+                        .call(Request.newBuilder().setRange(page).build()))
+                .getRange();
+        page.setRevision(readPage.get().getRevision());
+
+        for (int pageCount = 0; pageCount < 100; pageCount++) {
+            client.put("key0", "new");
+            cluster.runForMillis(100);
+            assertThat(readPage.get().getKeyValues(0).getValue().toStringUtf8()).isEqualTo("old");
+        }
+    }
+}
