@@ -34,6 +34,9 @@ public interface ManagerHost {
     /** Returns the longest time for which another event loop of this node has not run. */
     long getLoopStallNanos();
 
+    /** Returns the traffic of the replicas with {@code node} since the previous call. */
+    Traffic pollTraffic(String node);
+
     /** Returns what each heartbeat carries to {@link #onCapacityReport}. */
     default ByteString getCapacityReport() {
         return ByteString.EMPTY;

@@ -155,6 +155,11 @@ final class TestNode implements ManagerHost {
     }
 
     @Override
+    public Traffic pollTraffic(String node) {
+        return Traffic.NONE;
+    }
+
+    @Override
     public long getLoopStallNanos() {
         return loopStallNanos;
     }

@@ -148,6 +148,7 @@ final class Backup implements Role {
         if (pingStartMillis == NONE) {
             pingStartMillis = context.clock.getMillis();
             pingTimer.reset();
+            context.host.expectMessageFrom(primary);
             context.send(primary, new PingPrimary());
         }
     }

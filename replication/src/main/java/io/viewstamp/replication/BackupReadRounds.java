@@ -34,6 +34,7 @@ final class BackupReadRounds {
             retryTimer.reset();
         }
         startedRound = round;
+        context.host.expectMessageFrom(context.getPrimary());
         sendRound();
     }
 

@@ -21,6 +21,9 @@ public interface ReplicaHost {
     /** Returns the node-level failure detector's verdict; true for a node that it has not judged yet. */
     boolean isReachable(String node);
 
+    /** Asks the failure detector to check {@code node} unless a message from it arrives soon. */
+    default void expectMessageFrom(String node) {}
+
     /** Returns how much log before the checkpoint may stay for members that lag. 0 also ends their transfers. */
     default long getMaxRetainedLogBytes() {
         return Long.MAX_VALUE;

@@ -52,6 +52,12 @@ public interface DataPlane {
     /** Returns the longest time for which any other event loop of this node has not run. */
     long getLoopStallNanos();
 
+    /** Returns true if a replica on {@code node} has sent anything since the previous call. */
+    boolean pollReceived(String node);
+
+    /** Returns true if a local replica has begun to wait for {@code node} since the previous call. */
+    boolean pollAwaited(String node);
+
     /** Returns the accounts of this node's memory and disk, and the reports of other nodes. */
     MemoryLedger getLedger();
 

@@ -37,13 +37,15 @@ final class LogWriter {
     }
 
     boolean submit(LogEntry entry, @Nullable Request request, @Nullable Caller caller) {
-        if (unsubmittedFirstEntry != null) {
-            if (!append(unsubmittedFirstEntry, null, null)) {
-                return false;
-            }
+        return submitFirstEntry() && append(entry, request, caller);
+    }
+
+    /** Returns false if the first entry is still not in the log. */
+    boolean submitFirstEntry() {
+        if (unsubmittedFirstEntry != null && append(unsubmittedFirstEntry, null, null)) {
             unsubmittedFirstEntry = null;
         }
-        return append(entry, request, caller);
+        return unsubmittedFirstEntry == null;
     }
 
     private boolean append(LogEntry entry, @Nullable Request request, @Nullable Caller caller) {

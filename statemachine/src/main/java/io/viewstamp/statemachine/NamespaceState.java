@@ -147,6 +147,7 @@ final class NamespaceState {
                         expired -> expired.forEach(session -> endSession(session, true)));
             case RENEW_SESSIONS -> findSessions(entry.getRenewSessions()).forEach(sessions::clearIdle);
             case MARK_SESSIONS_IDLE -> sessions.markAllIdle();
+            case MARK_LATE_SESSIONS -> sessions.markLate(entry.getMarkLateSessions());
             case SERVING_CLOCK_MILLIS -> sessions.servingClockMillis = entry.getServingClockMillis();
             case END_HOLD_ID -> {
                 if (elections.endHold(entry.getEndHoldId())) {

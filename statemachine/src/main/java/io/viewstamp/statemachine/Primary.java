@@ -56,9 +56,9 @@ final class Primary {
         this.options = options;
         this.state = state;
         this.applyQueue = applyQueue;
-        this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions));
+        this.log = new LogWriter(context, SessionTimers.createFirstEntry(state));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
-        this.sessionTimers = new SessionTimers(state.sessions, clock, log);
+        this.sessionTimers = new SessionTimers(state, context, clock, log);
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
         this.admission = new WriteAdmission(context, state);
@@ -214,6 +214,7 @@ final class Primary {
         if (!state.isSuspended()) {
             compactor.tick(context.getHistoryLimits(), state.hasFeatureLevel(2));
         }
+        sessionTimers.markLateSessions();
         sessionTimers.logClockIfDue();
         endElapsedHolds();
         timerQueue.tick();

@@ -75,4 +75,14 @@ public interface ServiceContext {
     default int getSupportedFeatureLevel() {
         return FeatureLevel.CURRENT;
     }
+
+    /** Returns true while a backlog may keep the renewals of live clients from reaching this primary in time. */
+    default boolean mayRenewalsBeWaiting() {
+        return false;
+    }
+
+    /** Returns how long the group was unavailable before this primary began to serve; 0 after an ordinary view change. */
+    default long getOutageNanos() {
+        return 0;
+    }
 }

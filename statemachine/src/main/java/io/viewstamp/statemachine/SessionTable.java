@@ -3,6 +3,7 @@ package io.viewstamp.statemachine;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.format.LateSessions;
 import io.viewstamp.statemachine.format.SessionState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -28,6 +29,9 @@ final class SessionTable {
 
     /** A lower bound of the total time for which primaries have served. */
     long servingClockMillis;
+
+    /** A primary has begun to serve, and has not marked its late sessions yet. */
+    boolean areLateMarksIncomplete;
 
     Collection<Session> getSessions() {
         return orderedSessions;
@@ -111,6 +115,17 @@ final class SessionTable {
         idleSessionCount = sessions.size();
     }
 
+    void markLate(LateSessions late) {
+        areLateMarksIncomplete = !late.getComplete();
+        for (SessionRef reference : late.getSessionsList()) {
+            Session session = findSession(reference);
+            if (session != null && !session.isIdle()) {
+                session.idleSinceMillis = late.getIdleSinceMillis();
+                idleSessionCount++;
+            }
+        }
+    }
+
     void clearIdle(Session session) {
         if (session.isIdle()) {
             session.idleSinceMillis = Session.NOT_IDLE;
@@ -120,13 +135,16 @@ final class SessionTable {
 
     /** Copies what may change, and returns the task that encodes the copy on any thread. */
     Consumer<SnapshotHeader.Builder> captureState() {
+        boolean capturedIncomplete = areLateMarksIncomplete;
         long capturedNextId = nextSessionId;
         long capturedClockMillis = servingClockMillis;
         Session[] captured = orderedSessions.toArray(new Session[0]);
         long[] idleSinceMillis = new long[captured.length];
         Arrays.setAll(idleSinceMillis, index -> captured[index].idleSinceMillis);
         return header -> {
-            header.setNextSessionId(capturedNextId).setServingClockMillis(capturedClockMillis);
+            header.setNextSessionId(capturedNextId)
+                    .setServingClockMillis(capturedClockMillis)
+                    .setLateMarksIncomplete(capturedIncomplete);
             for (int index = 0; index < captured.length; index++) {
                 header.addSessions(SessionState.newBuilder()
                         .setId(captured[index].id)
@@ -139,6 +157,7 @@ final class SessionTable {
 
     void restoreState(SnapshotHeader header) {
         nextSessionId = header.getNextSessionId();
+        areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {
             Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis());

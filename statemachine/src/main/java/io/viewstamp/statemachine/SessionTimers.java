@@ -2,30 +2,46 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.format.LateSessions;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The primary's session deadlines, on the {@link ServingClock}.
  *
  * <p>A renewal normally writes no log entry, so a new primary must assume that every session was renewed just before
- * the view change. To keep repeated view changes from extending a dead session forever, its first entry marks all
- * sessions idle. The renewal of an idle session is acknowledged only after a log entry has cleared the mark. A session
+ * the view change. To keep repeated view changes from extending a dead session forever, it marks the sessions that
+ * are late as idle. If its predecessor did not serve long enough for that, its first entry marks all sessions. The renewal of an idle session is acknowledged only after a log entry has cleared the mark. A session
  * that is still idle at the next view change has therefore had no acknowledged renewal since it was marked, and keeps
  * its deadline. The primary logs the serving clock while idle sessions exist, so that its successor continues from
  * there.
+ *
+ * <p>Expiry may always be late. It is postponed while renewals may be waiting for the service, and after an outage.
  */
 final class SessionTimers {
     private static final int MAX_SESSIONS_PER_EXPIRY = 256;
 
     /** Entries that commit together are applied without a break, so this bounds the stall of a mass expiry. */
     private static final int MAX_EXPIRING_SESSIONS = 2048;
+
+    private static final int MAX_SESSIONS_PER_MARK = 4096;
+
+    /** Clients renew after a third of the TTL. */
+    private static final double LATE_TTL_FRACTION = 0.4;
+
+    /** Counts from a session's deadline, which is logged, so that view changes do not restart it. */
+    private static final long MAX_POSTPONEMENT_MILLIS = 60_000;
+
+    /** Covers the clients' backoff after a long outage; a backlog that follows postpones expiry by itself. */
+    private static final long MAX_OUTAGE_GRACE_MILLIS = 10_000;
 
     private static final long MIN_CLOCK_ENTRY_INTERVAL_MILLIS = 100;
     private static final long MAX_CLOCK_ENTRY_INTERVAL_MILLIS = 60_000;
@@ -40,11 +56,15 @@ final class SessionTimers {
         /** An expiry entry is in the log. */
         boolean isExpiring;
 
+        boolean isRenewed;
+        boolean isMarkPending;
+
         Timer(Session session) {
             this.session = session;
         }
     }
 
+    private final ServiceContext context;
     private final SessionTable sessions;
     private final ServingClock clock;
     private final LogWriter log;
@@ -52,29 +72,79 @@ final class SessionTimers {
     private final TreeSet<Timer> queue =
             new TreeSet<>(Comparator.<Timer>comparingLong(timer -> timer.queuedDeadlineMillis)
                     .thenComparingLong(timer -> timer.session.id));
+    private final long startMillis;
+    private final long graceEndMillis;
+
+    /** The sessions from before this primary that have not been checked for a late mark; null once all have. */
+    private @Nullable ArrayDeque<Timer> uncheckedTimers;
+
     private int expiringCount;
     private boolean isMarkPending;
     private long shortestTtlMillis = Long.MAX_VALUE;
     private long nextClockEntryElapsedMillis = MIN_CLOCK_ENTRY_INTERVAL_MILLIS;
 
-    SessionTimers(SessionTable sessions, ServingClock clock, LogWriter log) {
-        this.sessions = sessions;
+    SessionTimers(NamespaceState state, ServiceContext context, ServingClock clock, LogWriter log) {
+        this.context = context;
+        this.sessions = state.sessions;
         this.clock = clock;
         this.log = log;
-        this.isMarkPending = createFirstEntry(sessions) != null;
-        long nowMillis = clock.getMillis();
+        this.startMillis = clock.getMillis();
+        LogEntry firstEntry = createFirstEntry(state);
+        this.isMarkPending = firstEntry != null && firstEntry.hasMarkSessionsIdle();
         for (Session session : sessions.getSessions()) {
-            addTimer(session, session.isIdle() ? session.idleSinceMillis : nowMillis);
+            addTimer(session, session.isIdle() ? session.idleSinceMillis : startMillis);
+        }
+        long outageMillis = TimeUnit.NANOSECONDS.toMillis(context.getOutageNanos());
+        this.graceEndMillis = timers.isEmpty() || outageMillis == 0
+                ? 0
+                : startMillis
+                        + Math.min(shortestTtlMillis, MAX_OUTAGE_GRACE_MILLIS)
+                        + Math.min(outageMillis, MAX_OUTAGE_GRACE_MILLIS);
+        if (state.hasFeatureLevel(2) && (firstEntry != null || sessions.areLateMarksIncomplete)) {
+            uncheckedTimers = new ArrayDeque<>(queue);
         }
     }
 
     /** Returns the entry with which a new primary must begin, if any. */
-    static @Nullable LogEntry createFirstEntry(SessionTable sessions) {
-        return sessions.getSessions().isEmpty()
-                ? null
+    static @Nullable LogEntry createFirstEntry(NamespaceState state) {
+        if (state.sessions.getSessions().isEmpty()) {
+            return null;
+        }
+        return state.hasFeatureLevel(2) && !state.sessions.areLateMarksIncomplete
+                ? LogEntry.newBuilder()
+                        .setMarkLateSessions(LateSessions.getDefaultInstance())
+                        .build()
                 : LogEntry.newBuilder()
                         .setMarkSessionsIdle(Empty.getDefaultInstance())
                         .build();
+    }
+
+    /** Marks the next sessions that have missed their first renewal with this primary. */
+    void markLateSessions() {
+        if (uncheckedTimers == null
+                || (!timers.isEmpty() && clock.getElapsedMillis() < LATE_TTL_FRACTION * shortestTtlMillis)) {
+            return;
+        }
+        List<Timer> checked =
+                uncheckedTimers.stream().limit(MAX_SESSIONS_PER_MARK).toList();
+        List<Timer> lateTimers = checked.stream()
+                .filter(timer -> !timer.isRenewed && !timer.session.isIdle())
+                .toList();
+        LateSessions.Builder late = LateSessions.newBuilder()
+                .setIdleSinceMillis(startMillis)
+                .setComplete(checked.size() == uncheckedTimers.size());
+        lateTimers.forEach(timer -> late.addSessions(toReference(timer.session)));
+        if (log.submit(LogEntry.newBuilder().setMarkLateSessions(late))) {
+            lateTimers.forEach(timer -> timer.isMarkPending = true);
+            for (int count = 0; count < checked.size(); count++) {
+                uncheckedTimers.remove();
+            }
+            uncheckedTimers = late.getComplete() ? null : uncheckedTimers;
+        }
+    }
+
+    private static SessionRef.Builder toReference(Session session) {
+        return SessionRef.newBuilder().setSessionId(session.id).setGeneration(session.generation);
     }
 
     private void addTimer(Session session, long renewalMillis) {
@@ -106,6 +176,11 @@ final class SessionTimers {
 
     void onApplied(LogEntry entry, Effects effects) {
         isMarkPending &= !entry.hasMarkSessionsIdle();
+        for (SessionRef reference : entry.getMarkLateSessions().getSessionsList()) {
+            if (sessions.findSession(reference) != null) {
+                timers.get(reference.getSessionId()).isMarkPending = false;
+            }
+        }
         if (effects.openedSession != null) {
             addTimer(effects.openedSession, clock.getMillis());
         }
@@ -125,7 +200,9 @@ final class SessionTimers {
         for (SessionRef reference : references) {
             Session session = sessions.findSession(reference);
             if (session != null) {
-                extendDeadline(timers.get(session.id), nowMillis);
+                Timer timer = timers.get(session.id);
+                timer.isRenewed = true;
+                extendDeadline(timer, nowMillis);
             }
         }
     }
@@ -137,7 +214,11 @@ final class SessionTimers {
     boolean requiresLogEntry(List<SessionRef> references) {
         for (SessionRef reference : references) {
             Session session = sessions.findSession(reference);
-            if (session != null && (isMarkPending || session.isIdle() || timers.get(session.id).isExpiring)) {
+            if (session != null
+                    && (isMarkPending
+                            || session.isIdle()
+                            || timers.get(session.id).isExpiring
+                            || timers.get(session.id).isMarkPending)) {
                 return true;
             }
         }
@@ -145,7 +226,15 @@ final class SessionTimers {
     }
 
     boolean hasOverdueSession() {
-        return !queue.isEmpty() && findOverdueTimer(clock.getMillis()) != null;
+        return !queue.isEmpty() && findOverdueTimer(getExpiryMillis()) != null;
+    }
+
+    /** Returns the latest deadline that may expire now. */
+    private long getExpiryMillis() {
+        long nowMillis = clock.getMillis();
+        return nowMillis < graceEndMillis || context.mayRenewalsBeWaiting()
+                ? nowMillis - MAX_POSTPONEMENT_MILLIS
+                : nowMillis;
     }
 
     private @Nullable Timer findOverdueTimer(long nowMillis) {
@@ -160,15 +249,14 @@ final class SessionTimers {
 
     /** Call only after a confirmation: a primary without a quorum must not leave expiry entries in its log. */
     void expireOverdueSessions() {
-        long nowMillis = clock.getMillis();
+        long nowMillis = getExpiryMillis();
         while (expiringCount < MAX_EXPIRING_SESSIONS && findOverdueTimer(nowMillis) != null) {
             List<Timer> batch = new ArrayList<>();
             SessionList.Builder references = SessionList.newBuilder();
             while (batch.size() < MAX_SESSIONS_PER_EXPIRY && findOverdueTimer(nowMillis) != null) {
                 Timer timer = queue.removeFirst();
                 batch.add(timer);
-                references.addSessions(
-                        SessionRef.newBuilder().setSessionId(timer.session.id).setGeneration(timer.session.generation));
+                references.addSessions(toReference(timer.session));
             }
             if (!log.submit(LogEntry.newBuilder().setExpireSessions(references))) {
                 batch.forEach(this::enqueueTimer);
@@ -181,6 +269,7 @@ final class SessionTimers {
 
     /** Logs the serving clock at growing intervals, so that a view change loses at most a fifth of its progress. */
     void logClockIfDue() {
+        log.submitFirstEntry();
         if (!isMarkPending && !sessions.hasIdleSessions()) {
             return;
         }

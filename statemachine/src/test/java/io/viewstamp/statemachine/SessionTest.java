@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +125,45 @@ class SessionTest {
             group.restoreBackup();
             group.changeView(true, 0);
         }
+    }
+
+    @Test
+    void viewChangeLogsNoRenewalOfASessionThatIsOnTime() {
+        List<Long> ids = LongStream.range(0, 100)
+                .mapToObj(_ -> group.openSession(TTL_MILLIS))
+                .toList();
+        group.execute(closeSession(sessionId));
+        for (int view = 0; view < 3; view++) {
+            long commitNumber = group.commitNumber;
+            group.changeView(true, 0);
+            for (int round = 0; round < 3; round++) {
+                group.advanceTime(TTL_MILLIS / 3);
+                assertThat(ids).allMatch(group::tryRenew);
+            }
+            assertThat(group.commitNumber - commitNumber).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void renewalBehindAnAppendedMarkSurvivesTheNextViewChange() {
+        group.changeView(true, 0);
+        group.runTicks(TTL_MILLIS * 3 / 4, group::runConfirmations);
+        assertThat(group.tryRenew(sessionId)).isTrue();
+        group.advanceTime(TestGroup.TICK_MILLIS);
+        group.changeView(true, 0);
+        group.advanceTime(TTL_MILLIS - 2 * TestGroup.TICK_MILLIS);
+        assertThat(group.hasSession(sessionId)).isTrue();
+    }
+
+    @Test
+    void backlogPostponesExpiryForAMinuteInTotalDespiteViewChanges() {
+        group.mayRenewalsBeWaiting = true;
+        long startMillis = group.nowMillis;
+        while (group.hasSession(sessionId) && group.nowMillis - startMillis < 200_000) {
+            group.advanceTime(TTL_MILLIS);
+            group.changeView(true, 0);
+        }
+        assertThat(group.nowMillis - startMillis).isBetween(60_000 + TTL_MILLIS, (60_000 + 2 * TTL_MILLIS) * 5 / 4);
     }
 
     @Test

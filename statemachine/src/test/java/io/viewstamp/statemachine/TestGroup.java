@@ -41,6 +41,7 @@ final class TestGroup implements ServiceContext {
     long confirmationCount;
     long nowMillis = -123_456;
     boolean isLogFull;
+    boolean mayRenewalsBeWaiting;
     HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
     long groupId;
     int supportedFeatureLevel = FeatureLevel.CURRENT;
@@ -134,6 +135,11 @@ final class TestGroup implements ServiceContext {
     @Override
     public HistoryLimits getHistoryLimits() {
         return historyLimits;
+    }
+
+    @Override
+    public boolean mayRenewalsBeWaiting() {
+        return mayRenewalsBeWaiting;
     }
 
     int getUncommittedCount() {

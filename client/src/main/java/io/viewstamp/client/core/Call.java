@@ -74,6 +74,11 @@ public final class Call implements Runnable {
                 channel, request.hasRenewSessions() ? Kind.RENEWAL : Kind.READ, () -> request, null, completion);
     }
 
+    public static Call createRenewal(
+            NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
+        return new Call(channel, Kind.RENEWAL, requestFactory, null, completion);
+    }
+
     static Call createRead(NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
         return new Call(channel, Kind.READ, requestFactory, null, completion);
     }

@@ -35,6 +35,9 @@ final class SessionKeeper {
     private static final class Schedule {
         /** {@link Durations#NEVER} while a renewal is pending. */
         long dueNanos;
+
+        /** The first send since the last acknowledgement. */
+        long tryingSinceNanos = Durations.NEVER;
     }
 
     SessionKeeper(ClientContext context, NamespaceChannel channel) {
@@ -100,6 +103,7 @@ final class SessionKeeper {
         schedules.forEach((session, schedule) -> {
             if (anyDue && schedule.dueNanos <= nowNanos + session.getTtlNanos() / 6) {
                 schedule.dueNanos = Durations.NEVER;
+                schedule.tryingSinceNanos = Math.min(schedule.tryingSinceNanos, nowNanos);
                 batch.add(session);
             }
             alarm.wakeAt(schedule.dueNanos);
@@ -126,16 +130,25 @@ final class SessionKeeper {
         // An acknowledgement is worth less the older its first send, so an unanswered renewal is replaced.
         long timeoutNanos =
                 batch.stream().mapToLong(DefaultSession::getTtlNanos).min().orElseThrow() / 2;
-        Call.createRead(channel, Request.newBuilder().setRenewSessions(request), completion)
+        Schedule schedule = schedules.get(batch.get(0));
+        long tryingSinceNanos = schedule == null ? firstSendNanos : schedule.tryingSinceNanos;
+        Call.createRenewal(channel, () -> createAttempt(request, tryingSinceNanos), completion)
                 .pinToGroup(batch.get(0).getGroupId())
                 .withDeadline(firstSendNanos + timeoutNanos)
                 .start();
+    }
+
+    private Request.Builder createAttempt(RenewSessionsRequest.Builder request, long tryingSinceNanos) {
+        long delayMillis = (context.getNowNanos() - tryingSinceNanos) / Durations.MILLISECOND_NANOS;
+        return Request.newBuilder()
+                .setRenewSessions(request.setDelayMillis((int) Math.min(delayMillis, Integer.MAX_VALUE)));
     }
 
     private void applyRenewals(List<DefaultSession> batch, RenewSessionsResponse response, long firstSendNanos) {
         for (int index = 0; index < batch.size(); index++) {
             DefaultSession session = batch.get(index);
             if (response.getTtlMillis(index) > 0) {
+                schedules.replace(session, new Schedule());
                 session.extendDeadline(firstSendNanos);
                 scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
             } else {

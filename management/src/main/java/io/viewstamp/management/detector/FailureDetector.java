@@ -21,12 +21,17 @@ import org.slf4j.LoggerFactory;
  * Heartbeats by subscription. A node asks the nodes of its primaries for fast heartbeats, and its other peers for slow
  * ones. Each heartbeat promises when the next one follows, and the receiver's deadline derives from that promise, so
  * the two sides need not agree on who is primary.
+ *
+ * <p>Heartbeats decide for idle groups. A primary's node whose traffic stops gets a {@link TrafficProbe}.
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final long SYNC_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
+    private static final int POLLS_PER_TICK = 4;
+    private static final int MIN_STALL_POLLS = 2;
+    private static final int STALL_TO_DELAY_RATIO = 3;
     private static final int SLOW_INTERVAL_TICKS = 10;
     private static final int FAILED_INTERVAL_TICKS = 3;
 
@@ -36,6 +41,8 @@ public final class FailureDetector {
     private static final class Peer {
         final String name;
         final DelayEstimate delay = new DelayEstimate();
+        final TrafficProbe probe = new TrafficProbe();
+        boolean respondsToProbes;
         boolean watched;
         boolean watchedFast;
         boolean failed;
@@ -68,6 +75,7 @@ public final class FailureDetector {
     private final DelayEstimate ownDelay = new DelayEstimate();
     private long tickCount;
     private long nextTickNanos;
+    private long nextPollNanos;
 
     /** Calls {@code onVerdictChanged} when {@link #isFailed} or {@link #isWatched} changes for a node. */
     public FailureDetector(
@@ -81,6 +89,7 @@ public final class FailureDetector {
 
     public void start() {
         nextTickNanos = host.getNanoTime();
+        nextPollNanos = nextTickNanos;
         runTimer(nextTickNanos);
     }
 
@@ -152,6 +161,11 @@ public final class FailureDetector {
         if (peer.promisedNanos == tickNanos) {
             peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
         }
+        peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
+        peer.probe.cancel();
+        if (heartbeat.getCause() == Heartbeat.Cause.PROBE_RESPONSE) {
+            peer.delay.addSample(peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
+        }
         long previousRequestNanos = getRequestedNanos(peer, nowNanos);
         peer.lastHeartbeatNanos = nowNanos;
         peer.promisedNanos = toNanos(heartbeat.getIntervalMillis());
@@ -164,7 +178,10 @@ public final class FailureDetector {
         peer.stalled = stalled;
         boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
         setFailed(peer, stalled, syncStalled ? "its disk is stalled" : "its event loop is stalled");
-        if (peer.requestedNanos > 0 && (previousRequestNanos == 0 || peer.requestedNanos < previousRequestNanos)) {
+        if (heartbeat.getCause() == Heartbeat.Cause.PROBE) {
+            sendHeartbeat(peer, Heartbeat.Cause.PROBE_RESPONSE, heartbeat.getProbeNanos());
+        } else if (peer.requestedNanos > 0
+                && (previousRequestNanos == 0 || peer.requestedNanos < previousRequestNanos)) {
             sendHeartbeat(peer);
         }
     }
@@ -200,7 +217,7 @@ public final class FailureDetector {
                 }
             }
         }
-        long nextDueNanos = nextTickNanos;
+        long nextDueNanos = runProbes(nowNanos);
         for (Peer peer : List.copyOf(peers.values())) {
             if (!peer.watched || peer.failed) {
                 continue;
@@ -215,6 +232,49 @@ public final class FailureDetector {
         host.schedule(Math.max(0, scheduledNanos - host.getNanoTime()), () -> runTimer(scheduledNanos));
     }
 
+    /** Returns the next time at which a tick, a poll or a probe is due. */
+    private long runProbes(long nowNanos) {
+        boolean pollDue = nowNanos - nextPollNanos >= 0;
+        if (pollDue) {
+            nextPollNanos = nowNanos + tickNanos / POLLS_PER_TICK;
+        }
+        long delayNanos = nextTickNanos - nowNanos;
+        for (Peer peer : List.copyOf(peers.values())) {
+            if (!peer.watchedFast || peer.failed || !peer.respondsToProbes) {
+                peer.probe.cancel();
+                continue;
+            }
+            if (pollDue && peer.probe.onPoll(host.pollTraffic(peer.name), nowNanos)) {
+                sendHeartbeat(peer, Heartbeat.Cause.PROBE, nowNanos);
+            }
+            delayNanos = Math.min(delayNanos, nextPollNanos - nowNanos);
+            if (peer.probe.isPending() && nowNanos - peer.probe.getDeadlineNanos(0) >= 0) {
+                long remainingNanos = peer.probe.getDeadlineNanos(computeToleratedStall(peer, nowNanos)) - nowNanos;
+                if (remainingNanos > 0) {
+                    delayNanos = Math.min(delayNanos, remainingNanos);
+                } else {
+                    setFailed(peer, true, "its traffic stopped and a probe timed out");
+                }
+            }
+        }
+        return nowNanos + delayNanos;
+    }
+
+    /**
+     * A stall is tolerated while other nodes have such delays too, because a view change would then gain nothing. The
+     * suspect's own delays do not count, or a primary that is starved would raise its own timeout.
+     */
+    private long computeToleratedStall(Peer suspect, long nowNanos) {
+        long[] peaksNanos = peers.values().stream()
+                .filter(peer -> !peer.equals(suspect) && peer.watchedFast)
+                .mapToLong(peer -> peer.delay.getPeakNanos(nowNanos))
+                .sorted()
+                .toArray();
+        long typicalNanos = Math.max(
+                ownDelay.getPeakNanos(nowNanos), peaksNanos.length == 0 ? 0 : peaksNanos[peaksNanos.length / 2]);
+        return Math.max(MIN_STALL_POLLS * tickNanos / POLLS_PER_TICK, STALL_TO_DELAY_RATIO * typicalNanos);
+    }
+
     /** Heartbeats may wait unread while this node does not run, so that time never counts against a peer. */
     private void compensateOwnDelay(long delayNanos, long nowNanos) {
         ownDelay.addSample(delayNanos, nowNanos);
@@ -222,6 +282,7 @@ public final class FailureDetector {
             return;
         }
         for (Peer peer : peers.values()) {
+            peer.probe.extendDeadline(delayNanos);
             long fullTimeoutNanos = computeTimeout(peer, peer.promisedNanos, nowNanos);
             long extendedNanos = peer.deadlineNanos + delayNanos - nowNanos;
             boolean paused = delayNanos > 2 * tickNanos;
@@ -244,6 +305,10 @@ public final class FailureDetector {
     }
 
     private void sendHeartbeat(Peer peer) {
+        sendHeartbeat(peer, Heartbeat.Cause.TIMER, 0);
+    }
+
+    private void sendHeartbeat(Peer peer, Heartbeat.Cause cause, long probeNanos) {
         long intervalTicks = SLOW_INTERVAL_TICKS;
         long requestedNanos = getRequestedNanos(peer, host.getNanoTime());
         if (requestedNanos > 0) {
@@ -253,6 +318,8 @@ public final class FailureDetector {
         peer.nextSendTick = tickCount + (peer.failed ? Math.min(intervalTicks, FAILED_INTERVAL_TICKS) : intervalTicks);
         long ownRequestTicks = peer.watchedFast ? 1 : SLOW_INTERVAL_TICKS;
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setCause(cause)
+                .setProbeNanos(probeNanos)
                 .setIntervalMillis(toMillis(intervalTicks * tickNanos))
                 .setRequestedIntervalMillis(peer.watched ? toMillis(ownRequestTicks * tickNanos) : 0)
                 .setSyncStallMillis(toMillis(host.getSyncStallNanos()))

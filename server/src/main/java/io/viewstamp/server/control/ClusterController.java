@@ -6,6 +6,7 @@ import io.viewstamp.management.Manager;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
+import io.viewstamp.management.Traffic;
 import io.viewstamp.management.node.GossipManager;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Request;
@@ -177,6 +178,12 @@ public final class ClusterController implements ControlPlane {
         @Override
         public long getLoopStallNanos() {
             return dataPlane.getLoopStallNanos();
+        }
+
+        @Override
+        public Traffic pollTraffic(String node) {
+            Traffic otherwise = dataPlane.pollAwaited(node) ? Traffic.AWAITED : Traffic.NONE;
+            return dataPlane.pollReceived(node) ? Traffic.RECEIVED : otherwise;
         }
 
         @Override

@@ -9,7 +9,6 @@ import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
-import io.viewstamp.statemachine.HistoryPins;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * and renewals do not wait for space in the log.
  */
 final class GroupRequests {
-    private static final int TICKS_PER_PIN_REPORT = 10;
-    private static final long PIN_TIMEOUT_MILLIS = 3_000;
 
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
@@ -38,14 +35,13 @@ final class GroupRequests {
     private final RequestQueue reads;
     private final RequestQueue writes;
     private final RequestForwarder forwarder;
+    private final BackupReports reports;
 
     /** Of the latest view in which this replica was normal. */
     private @Nullable Response routeNotice;
 
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
-    private long reportedPinRevision = HistoryPins.NO_REVISION;
-    private long tickCount;
 
     GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
         this.group = group;
@@ -57,6 +53,7 @@ final class GroupRequests {
         this.reads = new RequestQueue(loop, this::tryDispatch);
         this.writes = new RequestQueue(loop, this::tryDispatch);
         this.forwarder = new RequestForwarder(group);
+        this.reports = new BackupReports(group, replicaLoop.getContext().renewalBacklog());
     }
 
     GroupCaller createCaller(RequestSource source) {
@@ -84,6 +81,9 @@ final class GroupRequests {
         } else if (existing != null) {
             caller.getSource().abort("request id=" + request.getId() + " is already open");
         } else {
+            if (request.hasRenewSessions()) {
+                reports.onRenewal(request.getRenewSessions());
+            }
             OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
             if (opened != null) {
                 (request.hasWrite() ? writes : hasPriority(request) ? priorityRequests : reads).add(opened);
@@ -107,9 +107,8 @@ final class GroupRequests {
                         replicaLoop.estimateArrivalNanos(),
                         forwardingMembers.computeIfAbsent(sender, node -> new ForwardingMember(group, node)));
             case RESPONSE -> forwarder.onResponse(message.getResponse());
-            case PINNED_REVISION ->
-                group.callLoadedService(service ->
-                        service.getHistoryPins().setMemberPin(sender, message.getPinnedRevision(), PIN_TIMEOUT_MILLIS));
+            case PINNED_REVISION -> reports.onPinnedRevision(sender, message.getPinnedRevision());
+            case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
             case BODY_NOT_SET -> {}
         }
     }
@@ -206,18 +205,12 @@ final class GroupRequests {
         }
         String primary = callers.isEmpty() ? null : group.findPrimaryForForwarding();
         if (primary != null) {
-            reportPinnedRevision(primary);
+            reports.sendReports(primary);
         }
     }
 
-    /** Only the primary compacts the history, so it must know what the readers of a backup need. */
-    private void reportPinnedRevision(String primary) {
-        long revision = group.getState().getService().getHistoryPins().getOldestPinnedRevision();
-        if (revision < reportedPinRevision
-                || (reportedPinRevision != HistoryPins.NO_REVISION && ++tickCount % TICKS_PER_PIN_REPORT == 0)) {
-            reportedPinRevision = revision;
-            group.sendServingMessage(primary, ServingMessage.newBuilder().setPinnedRevision(revision));
-        }
+    BackupReports getReports() {
+        return reports;
     }
 
     void onCallerWritable(GroupCaller caller) {

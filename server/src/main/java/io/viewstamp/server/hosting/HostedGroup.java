@@ -327,6 +327,10 @@ final class HostedGroup implements ReplicaHost {
     void tick() {
         peerLevels.tick();
         requests.tick();
+        state.getOutageMeter()
+                .tick(
+                        report != null && report.status() == ReplicaStatus.NORMAL && !isBetweenPrimaries(),
+                        loop.getNanoTime());
         callReplica(running -> {
             running.tick();
             updateBudget(running);
@@ -493,6 +497,11 @@ final class HostedGroup implements ReplicaHost {
     @Override
     public long getMaxDownloadWindowBytes(String source) {
         return budget.getDownloadWindowBytes(source);
+    }
+
+    @Override
+    public void expectMessageFrom(String node) {
+        context.transport().getActivity(node).markAwaited();
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine of a {@link HostedGroup}, which is in memory, being loaded, or absent while the replica is stopped. */
 final class HostedState implements ServiceContext {
+    private final OutageMeter outageMeter = new OutageMeter();
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
     private final GroupStorage storage;
@@ -217,5 +218,19 @@ final class HostedState implements ServiceContext {
     public int getSupportedFeatureLevel() {
         return group.getPeerLevels()
                 .getSupportedLevel(group.getReplica().getConfiguration().members());
+    }
+
+    OutageMeter getOutageMeter() {
+        return outageMeter;
+    }
+
+    @Override
+    public long getOutageNanos() {
+        return outageMeter.getOutageNanos(getNanoTime());
+    }
+
+    @Override
+    public boolean mayRenewalsBeWaiting() {
+        return group.getRequests().getReports().mayRenewalsBeWaiting();
     }
 }

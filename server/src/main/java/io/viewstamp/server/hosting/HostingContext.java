@@ -26,5 +26,6 @@ record HostingContext(
         Storage storage,
         Executor blockingExecutor,
         RouteTable routes,
+        RenewalBacklog renewalBacklog,
         Consumer<Consumer<ControlPlane>> controlPlane,
         Consumer<String> exitHandler) {}

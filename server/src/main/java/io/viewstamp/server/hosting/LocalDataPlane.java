@@ -7,6 +7,7 @@ import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.DataPlane;
+import io.viewstamp.server.DataPlane.HostedReplica;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
@@ -123,6 +124,16 @@ final class LocalDataPlane implements DataPlane {
     @Override
     public MemoryLedger getLedger() {
         return context.ledger();
+    }
+
+    @Override
+    public boolean pollReceived(String node) {
+        return transport.getActivity(node).pollReceived();
+    }
+
+    @Override
+    public boolean pollAwaited(String node) {
+        return transport.getActivity(node).pollAwaited();
     }
 
     @Override

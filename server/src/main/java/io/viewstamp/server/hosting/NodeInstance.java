@@ -87,6 +87,7 @@ public final class NodeInstance {
                 storage,
                 runtime.getBlockingExecutor(),
                 new RouteTable(transport),
+                new RenewalBacklog(runtime.getNanoTime()),
                 this::callControlPlane,
                 supervisor::onExitRequired);
         AtomicLong nodeHistoryBytes = new AtomicLong();
@@ -267,6 +268,8 @@ public final class NodeInstance {
             ClientSession session =
                     new ClientSession(channel, principal, reportedClusterId, featureLevel, context, replicaLoops);
             context.routes().addClient(session);
+            long nowNanos = channel.getLoop().getNanoTime();
+            context.renewalBacklog().recordClientDelay(nowNanos - channel.getCreationNanos(), nowNanos);
             return session;
         }
     }

@@ -164,6 +164,7 @@ final class ReplicaLoop {
             return;
         }
         lastTickDelayNanos = loop.getNanoTime() - nextTickNanos;
+        context.renewalBacklog().recordLoopDelay(lastTickDelayNanos, loop.getNanoTime());
         routeNotifier.sendNextNotices();
         scheduleTick();
         storageBacklogged = context.storage().getPendingBytes() > MAX_PENDING_STORAGE_BYTES;

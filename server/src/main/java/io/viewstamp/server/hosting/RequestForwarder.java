@@ -30,6 +30,7 @@ final class RequestForwarder {
 
     void forward(OpenRequest request, String primary) {
         requestsById.put(++lastId, request);
+        group.expectMessageFrom(primary);
         group.sendServingMessage(
                 primary,
                 ServingMessage.newBuilder()

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
+import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ public final class FramedChannel implements ConnectionHandler {
 
     private final LogThrottle logThrottle;
     private final List<Runnable> closeActions = new ArrayList<>(0);
+    private final long creationNanos;
     private Loop loop;
     private @Nullable ChannelListener listener;
     private @Nullable Connection connection;
@@ -28,6 +30,11 @@ public final class FramedChannel implements ConnectionHandler {
     FramedChannel(Loop loop, LogThrottle logThrottle) {
         this.loop = loop;
         this.logThrottle = logThrottle;
+        this.creationNanos = loop.getNanoTime();
+    }
+
+    public long getCreationNanos() {
+        return creationNanos;
     }
 
     public Loop getLoop() {

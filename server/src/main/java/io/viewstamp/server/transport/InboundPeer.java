@@ -25,6 +25,7 @@ final class InboundPeer implements ChannelListener {
     private final FramedChannel channel;
     private final String node;
     private final boolean control;
+    private final PeerActivity activity;
     private long frameCount;
     private boolean receivedSinceSweep;
     private int silentSweepCount;
@@ -34,6 +35,7 @@ final class InboundPeer implements ChannelListener {
         this.transport = transport;
         this.channel = channel;
         this.node = peer.getNodeName();
+        this.activity = transport.getActivity(node);
         this.control = peer.getPurpose() == Purpose.CONTROL;
         channel.getConnection().setMaxFrameBytes(MAX_FRAME_BYTES);
     }
@@ -56,6 +58,7 @@ final class InboundPeer implements ChannelListener {
             transport.getListener().onControlMessage(node, message);
             return;
         }
+        activity.markReceived();
         long groupId = input.readLong();
         if (input.available() > 0 && buffer[offset + Long.BYTES] == SERVING_MESSAGE_MARKER) {
             int headerBytes = Long.BYTES + 1;

@@ -33,6 +33,7 @@ public final class Transport {
 
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<String, Integer> featureLevels = new ConcurrentHashMap<>();
+    private final Map<String, PeerActivity> activities = new ConcurrentHashMap<>();
     private final LogThrottle logThrottle = new LogThrottle();
     private volatile long clusterId;
 
@@ -194,6 +195,11 @@ public final class Transport {
     /** Any thread. Returns the level of the last handshake with {@code node}, or {@link FeatureLevel#UNKNOWN}. */
     public int getFeatureLevel(String node) {
         return featureLevels.getOrDefault(node, FeatureLevel.UNKNOWN);
+    }
+
+    /** Any thread. */
+    public PeerActivity getActivity(String node) {
+        return activities.computeIfAbsent(node, _ -> new PeerActivity());
     }
 
     void recordFeatureLevel(String node, int announcedLevel) {

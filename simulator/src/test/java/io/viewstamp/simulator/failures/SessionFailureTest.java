@@ -186,4 +186,22 @@ class SessionFailureTest extends ScriptedFailureTest {
 
         sessions.forEach(this::assertAlive);
     }
+
+    @Test
+    void clientsThatReturnOneByOneAfterARestartKeepTheirSessions() {
+        startCluster();
+        List<ScriptedClient> workers = IntStream.range(0, 100)
+                .mapToObj(index -> new ScriptedClient(cluster, "worker-" + index))
+                .toList();
+        List<Session> sessions =
+                workers.stream().map(ScriptedClient::openSession).toList();
+
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).reboot());
+        for (int index = 0; index < workers.size(); index++) {
+            workers.get(index).disconnectFrom(cluster.getNodeNames(), 2 * TTL_MILLIS + index * 100L);
+        }
+        cluster.runForMillis(8 * TTL_MILLIS);
+
+        sessions.forEach(this::assertAlive);
+    }
 }

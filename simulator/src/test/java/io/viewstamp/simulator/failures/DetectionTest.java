@@ -1,0 +1,88 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.Leadership;
+import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How soon the backups replace a primary that stops under load, and which delays they tolerate. In simulated time. */
+class DetectionTest extends ScriptedFailureTest {
+    private List<CompletableFuture<Long>> writeFor(int durationMillis) {
+        return client.startCalls(durationMillis / 5, 5, _ -> client.namespace.putAsync("key", "value"));
+    }
+
+    private int countViewChanges() {
+        return cluster.getNodeNames().stream()
+                .mapToInt(node -> cluster.getNode(node).countEvents(ProtocolEvent.VIEW_CHANGE_STARTED))
+                .sum();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pausedPrimaryIsReplacedBeforeItsHeartbeatTimesOut(boolean readsOnly) {
+        startCluster();
+        IntFunction<CompletableFuture<Object>> call = _ -> CompletableFuture.anyOf(
+                readsOnly ? client.namespace.getAsync("key") : client.namespace.putAsync("key", "value"));
+        client.startCalls(400, 5, call);
+        int initialCount = countViewChanges();
+
+        cluster.getNode(primary).pause(10_000);
+        client.startCalls(50, 5, call);
+
+        assertThat(countViewChanges()).isGreaterThan(initialCount);
+    }
+
+    @Test
+    void starvedPrimaryIsReplacedAndNoCallFails() {
+        startCluster();
+        Leadership leadership = client.becomeLeader();
+        List<CompletableFuture<Long>> writes = new ArrayList<>(writeFor(2_000));
+
+        for (int cycle = 0; cycle < 10; cycle++) {
+            cluster.getNode(primary).pause(147);
+            writes.addAll(writeFor(150));
+        }
+
+        writes.forEach(client::await);
+        assertThat(client.findPrimary()).isIn(backups);
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @Test
+    void pausesThatEveryNodeHasCauseNoViewChange() {
+        startCluster();
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).pause(150));
+        int initialCount = countViewChanges();
+
+        for (int cycle = 0; cycle < 12; cycle++) {
+            writeFor(1_000);
+            cluster.getNode(cluster.getNodeNames().get(cycle % 3)).pause(150);
+        }
+
+        assertThat(countViewChanges()).isEqualTo(initialCount);
+    }
+
+    @Test
+    void distantPrimaryWithSparseTrafficIsNotSuspected() {
+        startCluster();
+        for (String source : cluster.getNodeNames()) {
+            cluster.getNodeNames()
+                    .forEach(target -> cluster.network.delayLink(
+                            source, target, 50 * Scheduler.MILLISECOND, 600 * Scheduler.SECOND));
+        }
+        cluster.runForMillis(10_000);
+        int initialCount = countViewChanges();
+
+        client.startCalls(100, 300, _ -> client.namespace.putAsync("key", "value"));
+
+        assertThat(countViewChanges()).isEqualTo(initialCount);
+    }
+}
