@@ -74,9 +74,9 @@ final class EtcdCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCa
         return requiresLeader;
     }
 
-    /** Returns the bytes that stay reserved until the client sends or reads more. */
+    /** Returns the bytes that stay reserved until the client sends or reads more. A growing response waits for the node. */
     long getTransferBytes() {
-        return responses.getSizeBytes() + (isReceiving ? state.getSizeBytes() + request.getSizeBytes() : 0);
+        return unsentBytes + (isReceiving ? state.getSizeBytes() + request.getSizeBytes() : 0);
     }
 
     /** Throws if the budget has no room for this part of a request. */

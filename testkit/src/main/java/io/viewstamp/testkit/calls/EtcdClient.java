@@ -13,17 +13,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One connection to one namespace through the etcd API. */
-final class EtcdClient implements AutoCloseable {
+public final class EtcdClient implements AutoCloseable {
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final EtcdConnection connection;
     private final String namespace;
 
-    EtcdClient(String endpoint, String namespace) {
+    public EtcdClient(String endpoint, String namespace) {
         this.connection = new EtcdConnection(endpoint, loops.next());
         this.namespace = namespace;
     }
 
-    <Q, R> CompletableFuture<R> callAsync(MethodDescriptor<Q, R> method, Q request) {
+    public <Q, R> CompletableFuture<R> callAsync(MethodDescriptor<Q, R> method, Q request) {
         return connection.sendRequest(method, EtcdConnection.createHeaders(namespace), request, null);
     }
 

@@ -32,7 +32,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "NAME",
             description =
-                    "mass-view-change, recovery-under-load, split-heal, random-faults, rebalance, overload, catalog-down or node-faults.")
+                    "mass-view-change, recovery-under-load, split-heal, random-faults, rebalance, overload, full-nodes, catalog-down or node-faults.")
     private String name;
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
@@ -81,6 +81,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         scenarios.put("rebalance", Rebalance::new);
         scenarios.put("catalog-down", CatalogDown::new);
         scenarios.put("node-faults", NodeFaults::new);
+        scenarios.put("full-nodes", FullNodes::new);
         scenarios.put("overload", Overload::new);
         return scenarios;
     }

@@ -32,6 +32,7 @@ class ScenarioTest {
         "split-heal, agreement_ms",
         "rebalance, restart_time_to_balance_ms",
         "overload, overload_goodput_fraction",
+        "full-nodes, refilled_bytes",
         "catalog-down, wipe_recovery_ms",
         "node-faults, reboot_all_time_to_healthy_ms"
     })
