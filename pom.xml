@@ -22,6 +22,7 @@
     <module>protocol</module>
     <module>security</module>
     <module>client</module>
+    <module>client-shaded</module>
     <module>collections</module>
     <module>replication</module>
     <module>statemachine</module>
@@ -31,6 +32,7 @@
     <module>etcd-api</module>
     <module>monitoring</module>
     <module>cli</module>
+    <module>junit</module>
     <module>testkit</module>
     <module>simulator</module>
   </modules>
@@ -40,6 +42,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
+    <jspecify.version>1.0.1</jspecify.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- The quick profile replaces these two compiler arguments. -->
     <analysis.main>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepExcludedPaths:.*/generated-sources/.*</analysis.main>
@@ -209,7 +212,7 @@
     <dependency>
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
-      <version>1.0.1</version>
+      <version>${jspecify.version}</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -321,11 +324,13 @@
         <analysis.main>-proc:none</analysis.main>
       </properties>
     </profile>
-    <!-- Also builds the Java example, a project of its own, against this checkout's client. -->
+    <!-- Also builds and tests the Java examples, which are separate projects, against this checkout's client. -->
     <profile>
       <id>examples</id>
       <modules>
         <module>examples/java</module>
+        <module>examples/spring-boot</module>
+        <module>examples/grpc</module>
       </modules>
     </profile>
     <!-- The formatter runs inside Maven's JVM and parses Java 25 only there. -->

@@ -16,7 +16,7 @@ if [[ -d $root/lib/cli ]]; then readonly build_root=$root/lib; else readonly bui
 list_inputs() (
   cd "$1"
   shopt -s nullglob
-  find pom.xml mvnw .mvn ./*/pom.xml ./*/src/main -type f -exec sha1sum {} + 2>/dev/null | LC_ALL=C sort
+  find pom.xml mvnw .mvn bin/viewstamp bin/lib ./*/pom.xml ./*/src/main -type f -exec sha1sum {} + 2>/dev/null | LC_ALL=C sort
   exit 0
 )
 
@@ -45,6 +45,7 @@ publish_module() {
   for jar in "$target"/viewstamp-"$module"-*.jar "${dependencies[@]}"; do
     cp "$jar" "$staging/$((index++))-${jar##*/}"
   done
+  [[ ! -e $target/dependency-reduced-pom.xml ]] || cp "$target/dependency-reduced-pom.xml" "$staging/pom.xml"
   cp "$build_root"/sources/cli/src/main/resources/jvm/*.options "$build_directory/"
   mv "$staging" "$build_directory/$module"
 }
@@ -85,7 +86,7 @@ build_modules() {
   if ! (cd "$build_root/sources" &&
     MAVEN_OPTS="-XX:TieredStopAtLevel=1 --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
       sh ./mvnw --batch-mode --quiet -Pquick --projects "$*" --also-make package dependency:build-classpath \
-      -DincludeScope=runtime -Dmdep.outputFile=target/runtime-classpath 8<&- 9>&-); then
+      -DincludeScope=runtime '-Dmdep.outputFile=${project.build.directory}/runtime-classpath' 8<&- 9>&-); then
     echo "viewstamp: the build failed"
     exit 2
   fi

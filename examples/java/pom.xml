@@ -25,7 +25,7 @@
   <dependencies>
     <dependency>
       <groupId>io.viewstamp</groupId>
-      <artifactId>viewstamp-client</artifactId>
+      <artifactId>viewstamp-client-shaded</artifactId>
       <version>0.1.0</version>
     </dependency>
     <dependency>

@@ -43,6 +43,11 @@ public interface Admin {
         call(AdminRequest.newBuilder().setInit(InitRequest.getDefaultInstance()));
     }
 
+    /** Returns the main parts of {@link #getStatus}, without wire messages. */
+    default ClusterOverview getOverview() {
+        return ClusterOverview.from(getStatus());
+    }
+
     default ClusterStatus getStatus() {
         return getStatus(StatusRequest.getDefaultInstance());
     }

@@ -1,19 +1,33 @@
 package io.viewstamp.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Compare;
 
 /** A precondition of a {@link Transaction}. Any other comparison can be passed as a {@link Compare}. */
 public record Condition(Compare compare) {
     public static Condition exists(String key) {
+        return exists(key.getBytes(UTF_8));
+    }
+
+    public static Condition exists(byte[] key) {
         return new Condition(compareKey(key)
                 .setOperator(Compare.Operator.GREATER)
                 .setVersion(0)
                 .build());
     }
 
+    public static Condition absent(byte[] key) {
+        return modRevisionEquals(key, 0);
+    }
+
     public static Condition absent(String key) {
         return modRevisionEquals(key, 0);
+    }
+
+    public static Condition modRevisionEquals(byte[] key, long modRevision) {
+        return modRevisionEquals(ByteString.copyFrom(key), modRevision);
     }
 
     public static Condition modRevisionEquals(String key, long modRevision) {
@@ -27,7 +41,15 @@ public record Condition(Compare compare) {
     }
 
     public static Condition versionEquals(String key, long version) {
+        return versionEquals(key.getBytes(UTF_8), version);
+    }
+
+    public static Condition versionEquals(byte[] key, long version) {
         return new Condition(compareKey(key).setVersion(version).build());
+    }
+
+    public static Condition valueEquals(byte[] key, byte[] value) {
+        return valueEquals(ByteString.copyFrom(key), ByteString.copyFrom(value));
     }
 
     public static Condition valueEquals(String key, String value) {
@@ -42,7 +64,7 @@ public record Condition(Compare compare) {
         return new Condition(Compare.newBuilder().setFence(token.toFence()).build());
     }
 
-    private static Compare.Builder compareKey(String key) {
-        return Compare.newBuilder().setKey(ByteString.copyFromUtf8(key));
+    private static Compare.Builder compareKey(byte[] key) {
+        return Compare.newBuilder().setKey(ByteString.copyFrom(key));
     }
 }

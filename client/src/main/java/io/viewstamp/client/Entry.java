@@ -22,8 +22,16 @@ public record Entry(
                 keyValue.getSessionId());
     }
 
+    public byte[] keyBytes() {
+        return key.toByteArray();
+    }
+
     public String keyString() {
         return key.toStringUtf8();
+    }
+
+    public byte[] valueBytes() {
+        return value.toByteArray();
     }
 
     public String valueString() {

@@ -18,6 +18,10 @@ public record KeyRange(ByteString start, ByteString end) {
         return key(ByteString.copyFromUtf8(key));
     }
 
+    public static KeyRange key(byte[] key) {
+        return key(ByteString.copyFrom(key));
+    }
+
     public static KeyRange key(ByteString key) {
         return new KeyRange(key, ByteString.EMPTY);
     }
@@ -26,8 +30,16 @@ public record KeyRange(ByteString start, ByteString end) {
         return new KeyRange(ByteString.copyFromUtf8(start), ByteString.copyFromUtf8(end));
     }
 
+    public static KeyRange between(byte[] start, byte[] end) {
+        return new KeyRange(ByteString.copyFrom(start), ByteString.copyFrom(end));
+    }
+
     public static KeyRange prefix(String prefix) {
         return prefix(ByteString.copyFromUtf8(prefix));
+    }
+
+    public static KeyRange prefix(byte[] prefix) {
+        return prefix(ByteString.copyFrom(prefix));
     }
 
     public static KeyRange prefix(ByteString prefix) {
@@ -38,6 +50,14 @@ public record KeyRange(ByteString start, ByteString end) {
             }
         }
         return prefix.isEmpty() ? all() : new KeyRange(prefix, ZERO_BYTE);
+    }
+
+    public KeyRange startAfter(String key) {
+        return startAfter(ByteString.copyFromUtf8(key));
+    }
+
+    public KeyRange startAfter(byte[] key) {
+        return startAfter(ByteString.copyFrom(key));
     }
 
     /** Returns the part of this range after {@code key}. */

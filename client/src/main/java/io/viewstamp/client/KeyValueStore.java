@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Linearizable operations on keys. Strings are encoded as UTF-8.
+ * Linearizable operations on keys. Strings are encoded as UTF-8, and arrays are copied.
  *
  * <p>One client's writes to a namespace take effect at most once each and in call order, even when many are pending.
  * A read is ordered after the writes that completed before it was called. Cancelling a future does not cancel a write.
@@ -16,12 +16,20 @@ import java.util.concurrent.CompletableFuture;
 public interface KeyValueStore {
     CompletableFuture<Optional<Entry>> getAsync(ByteString key);
 
+    default CompletableFuture<Optional<Entry>> getAsync(byte[] key) {
+        return getAsync(ByteString.copyFrom(key));
+    }
+
     default CompletableFuture<Optional<Entry>> getAsync(String key) {
         return getAsync(copyFromUtf8(key));
     }
 
     default Optional<Entry> get(ByteString key) {
         return Blocking.call(() -> getAsync(key));
+    }
+
+    default Optional<Entry> get(byte[] key) {
+        return get(ByteString.copyFrom(key));
     }
 
     default Optional<Entry> get(String key) {
@@ -56,12 +64,28 @@ public interface KeyValueStore {
     /** Stores {@code value} and returns the revision of the write. */
     CompletableFuture<Long> putAsync(ByteString key, ByteString value);
 
+    default CompletableFuture<Long> putAsync(byte[] key, byte[] value) {
+        return putAsync(ByteString.copyFrom(key), ByteString.copyFrom(value));
+    }
+
+    default CompletableFuture<Long> putAsync(String key, byte[] value) {
+        return putAsync(copyFromUtf8(key), ByteString.copyFrom(value));
+    }
+
     default CompletableFuture<Long> putAsync(String key, String value) {
         return putAsync(copyFromUtf8(key), copyFromUtf8(value));
     }
 
     default long put(ByteString key, ByteString value) {
         return Blocking.call(() -> putAsync(key, value));
+    }
+
+    default long put(byte[] key, byte[] value) {
+        return put(ByteString.copyFrom(key), ByteString.copyFrom(value));
+    }
+
+    default long put(String key, byte[] value) {
+        return put(copyFromUtf8(key), ByteString.copyFrom(value));
     }
 
     default long put(String key, String value) {
@@ -71,12 +95,28 @@ public interface KeyValueStore {
     /** Stores {@code value} if the key's modification revision is {@code expectedRevision} (0 for an absent key). */
     CompletableFuture<CasResult> compareAndSetAsync(ByteString key, ByteString value, long expectedRevision);
 
+    default CompletableFuture<CasResult> compareAndSetAsync(byte[] key, byte[] value, long expectedRevision) {
+        return compareAndSetAsync(ByteString.copyFrom(key), ByteString.copyFrom(value), expectedRevision);
+    }
+
+    default CompletableFuture<CasResult> compareAndSetAsync(String key, byte[] value, long expectedRevision) {
+        return compareAndSetAsync(copyFromUtf8(key), ByteString.copyFrom(value), expectedRevision);
+    }
+
     default CompletableFuture<CasResult> compareAndSetAsync(String key, String value, long expectedRevision) {
         return compareAndSetAsync(copyFromUtf8(key), copyFromUtf8(value), expectedRevision);
     }
 
     default CasResult compareAndSet(ByteString key, ByteString value, long expectedRevision) {
         return Blocking.call(() -> compareAndSetAsync(key, value, expectedRevision));
+    }
+
+    default CasResult compareAndSet(byte[] key, byte[] value, long expectedRevision) {
+        return compareAndSet(ByteString.copyFrom(key), ByteString.copyFrom(value), expectedRevision);
+    }
+
+    default CasResult compareAndSet(String key, byte[] value, long expectedRevision) {
+        return compareAndSet(copyFromUtf8(key), ByteString.copyFrom(value), expectedRevision);
     }
 
     default CasResult compareAndSet(String key, String value, long expectedRevision) {
@@ -89,6 +129,10 @@ public interface KeyValueStore {
         return deleteAsync(KeyRange.key(key));
     }
 
+    default CompletableFuture<DeleteResult> deleteAsync(byte[] key) {
+        return deleteAsync(ByteString.copyFrom(key));
+    }
+
     default CompletableFuture<DeleteResult> deleteAsync(String key) {
         return deleteAsync(KeyRange.key(key));
     }
@@ -99,6 +143,10 @@ public interface KeyValueStore {
 
     default DeleteResult delete(ByteString key) {
         return delete(KeyRange.key(key));
+    }
+
+    default DeleteResult delete(byte[] key) {
+        return delete(ByteString.copyFrom(key));
     }
 
     default DeleteResult delete(String key) {

@@ -12,6 +12,10 @@ public record Leader(long token, long sessionId, ByteString value) {
                 : Optional.of(new Leader(info.getToken(), info.getSessionId(), info.getValue()));
     }
 
+    public byte[] valueBytes() {
+        return value.toByteArray();
+    }
+
     public String valueString() {
         return value.toStringUtf8();
     }

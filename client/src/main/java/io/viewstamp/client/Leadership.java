@@ -37,6 +37,14 @@ public interface Leadership extends AutoCloseable {
     /** Replaces the value that observers see, and returns the revision. */
     CompletableFuture<Long> proclaimAsync(ByteString value);
 
+    default CompletableFuture<Long> proclaimAsync(String value) {
+        return proclaimAsync(ByteString.copyFromUtf8(value));
+    }
+
+    default CompletableFuture<Long> proclaimAsync(byte[] value) {
+        return proclaimAsync(ByteString.copyFrom(value));
+    }
+
     default long proclaim(String value) {
         return Blocking.call(() -> proclaimAsync(ByteString.copyFromUtf8(value)));
     }

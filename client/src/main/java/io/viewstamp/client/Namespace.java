@@ -117,6 +117,20 @@ public interface Namespace extends KeyValueStore {
         return Blocking.call(() -> openCacheAsync(KeyRange.prefix(prefix)));
     }
 
+    default CompletableFuture<NamespaceUsage> getUsageAsync() {
+        return getInfoAsync()
+                .thenApply(info -> new NamespaceUsage(
+                        info.getRevision(),
+                        info.getKeyCount(),
+                        info.getSessionCount(),
+                        info.getStoredBytes(),
+                        info.getQuotaBytes()));
+    }
+
+    default NamespaceUsage getUsage() {
+        return Blocking.call(this::getUsageAsync);
+    }
+
     CompletableFuture<NamespaceInfo> getInfoAsync();
 
     default NamespaceInfo getInfo() {

@@ -29,6 +29,14 @@ public record Operation(TxnOperation operation) {
         return put(ByteString.copyFromUtf8(key), ByteString.copyFromUtf8(value));
     }
 
+    public static Operation put(String key, byte[] value) {
+        return put(ByteString.copyFromUtf8(key), ByteString.copyFrom(value));
+    }
+
+    public static Operation put(byte[] key, byte[] value) {
+        return put(ByteString.copyFrom(key), ByteString.copyFrom(value));
+    }
+
     public static Operation put(ByteString key, ByteString value) {
         return new Operation(TxnOperation.newBuilder()
                 .setPut(PutRequest.newBuilder().setKey(key).setValue(value))

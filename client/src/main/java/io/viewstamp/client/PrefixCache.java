@@ -10,6 +10,10 @@ import java.util.Optional;
 public interface PrefixCache extends AutoCloseable {
     Optional<Entry> get(ByteString key);
 
+    default Optional<Entry> get(byte[] key) {
+        return get(ByteString.copyFrom(key));
+    }
+
     default Optional<Entry> get(String key) {
         return get(ByteString.copyFromUtf8(key));
     }

@@ -38,6 +38,10 @@ public interface Session extends AutoCloseable {
         return campaignAsync(election, ByteString.copyFromUtf8(value));
     }
 
+    default CompletableFuture<Leadership> campaignAsync(String election, byte[] value) {
+        return campaignAsync(election, ByteString.copyFrom(value));
+    }
+
     /** Blocks until this session leads. An interrupt withdraws the candidacy. */
     default Leadership campaign(String election, String value) {
         return Blocking.call(() -> campaignAsync(election, value));
@@ -45,6 +49,14 @@ public interface Session extends AutoCloseable {
 
     /** Campaigns, but withdraws and returns an empty result after {@code timeout}. */
     CompletableFuture<Optional<Leadership>> tryCampaignAsync(String election, ByteString value, Duration timeout);
+
+    default CompletableFuture<Optional<Leadership>> tryCampaignAsync(String election, String value, Duration timeout) {
+        return tryCampaignAsync(election, ByteString.copyFromUtf8(value), timeout);
+    }
+
+    default CompletableFuture<Optional<Leadership>> tryCampaignAsync(String election, byte[] value, Duration timeout) {
+        return tryCampaignAsync(election, ByteString.copyFrom(value), timeout);
+    }
 
     default Optional<Leadership> tryCampaign(String election, String value, Duration timeout) {
         return Blocking.call(() -> tryCampaignAsync(election, ByteString.copyFromUtf8(value), timeout));

@@ -12,11 +12,27 @@ import java.util.List;
 public record TransactionResult(boolean succeeded, long revision, List<TxnOperationResult> results) {
     /** Returns what the get at {@code operationIndex} of the executed branch read. */
     public List<Entry> getEntries(int operationIndex) {
+        return getResult(operationIndex, TxnOperationResult.BodyCase.RANGE, "a get")
+                .getRange()
+                .getKeyValuesList()
+                .stream()
+                .map(Entry::from)
+                .toList();
+    }
+
+    /** Returns how many keys the deletion at {@code operationIndex} of the executed branch removed. */
+    public long getDeletedCount(int operationIndex) {
+        return getResult(operationIndex, TxnOperationResult.BodyCase.DELETE_RANGE, "a deletion")
+                .getDeleteRange()
+                .getDeletedCount();
+    }
+
+    private TxnOperationResult getResult(int operationIndex, TxnOperationResult.BodyCase expected, String description) {
         TxnOperationResult result = results.get(operationIndex);
-        if (!result.hasRange()) {
+        if (result.getBodyCase() != expected) {
             throw new IllegalArgumentException(
-                    "operationIndex=" + operationIndex + " is " + result.getBodyCase() + ", not a get");
+                    "operationIndex=" + operationIndex + " is " + result.getBodyCase() + ", not " + description);
         }
-        return result.getRange().getKeyValuesList().stream().map(Entry::from).toList();
+        return result;
     }
 }

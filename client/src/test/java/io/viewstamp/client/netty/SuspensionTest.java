@@ -64,8 +64,8 @@ class SuspensionTest implements ShardListener {
                 .environment(environment, environment)
                 .build();
         session = client.getNamespace("default").openSession(TTL);
-        leadership = session.campaign("election", "worker");
         membership = session.joinShardSet("set", 1, "worker", this);
+        leadership = session.campaign("election", "worker");
         acquiredShard.get(30, TimeUnit.SECONDS);
         assertThat(leadership.isLeader()).isTrue();
         assertThat(membership.isOwner(0)).isTrue();
