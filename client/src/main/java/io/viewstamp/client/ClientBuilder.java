@@ -34,6 +34,7 @@ public final class ClientBuilder {
     private @Nullable ClientTls tls;
     private @Nullable Supplier<String> accessToken;
     private @Nullable Executor callbackExecutor;
+    private @Nullable ConnectionListener connectionListener;
     private @Nullable EventLoopGroup eventLoopGroup;
     private @Nullable ClientLoop loop;
     private @Nullable Transport transport;
@@ -106,6 +107,12 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** Sets the listener that learns when a namespace in use becomes available or unavailable. */
+    public ClientBuilder connectionListener(ConnectionListener connectionListener) {
+        this.connectionListener = connectionListener;
+        return this;
+    }
+
     /** Sets where futures complete and listeners run. The default is shared pools of daemon threads. */
     public ClientBuilder callbackExecutor(Executor callbackExecutor) {
         this.callbackExecutor = callbackExecutor;
@@ -161,7 +168,8 @@ public final class ClientBuilder {
                 accessToken != null ? accessToken : () -> "");
         RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
         if (loop != null && transport != null) {
-            return new DefaultClient(new ClientCore(settings, loop, transport, randomSource), callbackExecutor);
+            return new DefaultClient(
+                    new ClientCore(settings, loop, transport, randomSource), callbackExecutor, connectionListener);
         }
         ClientTls channelTls = tls;
         NettyEnvironment netty = new NettyEnvironment(
@@ -169,6 +177,7 @@ public final class ClientBuilder {
                 channelTls == null
                         ? channelInitializer
                         : channelInitializer.andThen((channel, address) -> channelTls.secureChannel(channel)));
-        return new DefaultClient(new ClientCore(settings, netty, netty, randomSource), callbackExecutor);
+        return new DefaultClient(
+                new ClientCore(settings, netty, netty, randomSource), callbackExecutor, connectionListener);
     }
 }

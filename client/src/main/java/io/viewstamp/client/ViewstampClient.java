@@ -19,6 +19,9 @@ public interface ViewstampClient extends AutoCloseable {
 
     Admin getAdmin();
 
+    /** Returns the present value of {@code counter}, without blocking. */
+    long getCount(ClientCounter counter);
+
     /**
      * Waits for the listeners to release their shards, closes the sessions, so that successors are granted at once, and
      * then the connections. Never fails.

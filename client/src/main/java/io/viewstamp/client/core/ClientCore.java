@@ -38,6 +38,7 @@ public final class ClientCore {
     private final List<NamespaceChannel> channels = new ArrayList<>();
     private final Set<AnyNodeCall> anyNodeCalls = new LinkedHashSet<>();
     private final Alarm alarm;
+    private final ClientMonitor monitor = new ClientMonitor();
     private long clusterId;
     private long nextSweepNanos;
 
@@ -55,6 +56,10 @@ public final class ClientCore {
 
     public ClientSettings getSettings() {
         return settings;
+    }
+
+    public ClientMonitor getMonitor() {
+        return monitor;
     }
 
     public ClientLoop getLoop() {

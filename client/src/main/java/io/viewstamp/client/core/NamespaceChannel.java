@@ -4,6 +4,7 @@ import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.Durations.NEVER;
 import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
+import io.viewstamp.client.ClientCounter;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
@@ -27,6 +28,7 @@ public final class NamespaceChannel {
     private final MemberSelector selector;
     private final RouteTracker routes;
     private final PendingCalls calls;
+    private final OutageDetector outageDetector;
     private final Runnable sendTask = this::sendCalls;
     private @Nullable Consumer<Failure> groupEndListener;
 
@@ -44,6 +46,7 @@ public final class NamespaceChannel {
         this.name = name;
         this.selector = new MemberSelector(core);
         this.routes = new RouteTracker(core, name, selector, new RouteListener());
+        this.outageDetector = new OutageDetector(core, name, routes::describeProblem);
         this.calls = new PendingCalls(core, routes::getGroupId);
     }
 
@@ -77,6 +80,8 @@ public final class NamespaceChannel {
             call.admitted = true;
             core.getLoop().execute(call);
         } else {
+            core.getMonitor().incrementCount(ClientCounter.CALLS);
+            core.getMonitor().incrementCount(ClientCounter.FAILED_CALLS);
             call.completion.onFailure(Failures.create(
                     FailureCode.OVERLOADED,
                     "the client has reached maxPendingCalls="
@@ -85,6 +90,7 @@ public final class NamespaceChannel {
     }
 
     void startCall(Call call) {
+        core.getMonitor().incrementCount(ClientCounter.CALLS);
         long nowNanos = core.getNowNanos();
         if (core.isClosed()) {
             calls.failCalls(List.of(call), Failures.CLIENT_CLOSED);
@@ -118,6 +124,7 @@ public final class NamespaceChannel {
                             "timeout elapsed for namespace '" + name + "': " + routes.describeProblem()));
         }
         if (calls.hasQueuedCalls()) {
+            outageDetector.onTimer(nowNanos);
             selector.markLateMembers(nowNanos);
             sendCalls(nowNanos);
         }
@@ -229,6 +236,7 @@ public final class NamespaceChannel {
         long timeoutMillis =
                 call.deadlineNanos == NEVER ? 0 : Math.max(1, (call.deadlineNanos - nowNanos) / MILLISECOND_NANOS);
         request.setGroupId(getGroupId()).setTimeoutMillis((int) Math.min(timeoutMillis, Integer.MAX_VALUE));
+        core.getMonitor().incrementCount(ClientCounter.ATTEMPTS);
         Attempt attempt = new Attempt(call, member, routes.getViewCount());
         if (member == selector.getPrimary()) {
             member.connection.retain();
@@ -278,7 +286,7 @@ public final class NamespaceChannel {
             } else {
                 calls.removeCall(call);
             }
-            routes.recordServing(attempt.member, nowNanos);
+            recordServing(attempt.member, nowNanos);
             call.completion.onSuccess(response);
         }
         // Renewals and streams are few, and are worth a late attempt.
@@ -300,9 +308,10 @@ public final class NamespaceChannel {
         call.outcomeUnknown |= call.kind == Call.Kind.WRITE && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
         if (WritePipeline.isExecutedResult(failure.getCode())) {
             queue.recordResult(attempt, response, nowNanos);
-            routes.recordServing(attempt.member, nowNanos);
-            calls.removeCall(call);
-            call.completion.onFailure(failure);
+            recordServing(attempt.member, nowNanos);
+            calls.endAttempts(call);
+            call.outcomeUnknown = false;
+            calls.failCalls(List.of(call), failure);
         } else if (awaited) {
             handleRefusal(call, attempt, failure, nowNanos);
         }
@@ -321,7 +330,7 @@ public final class NamespaceChannel {
                 routes.offerRoute(failure.getRoute(), attempt.member.connection);
             }
             case OVERLOADED, OUT_OF_ORDER -> {
-                routes.recordServing(attempt.member, nowNanos);
+                recordServing(attempt.member, nowNanos);
                 // No predecessor explains OUT_OF_ORDER for the first pending write, which must not retry in a loop.
                 if (failure.getCode() == FailureCode.OVERLOADED || call == queue.getHead()) {
                     queue.recordOverload(core, failure, nowNanos);
@@ -337,7 +346,7 @@ public final class NamespaceChannel {
                 // The pause keeps a full client table from causing a loop of registrations.
                 queue.markNotInFlight(call);
                 calls.writes.getQueue().recordOverload(core, failure, nowNanos);
-                routes.recordServing(attempt.member, nowNanos);
+                recordServing(attempt.member, nowNanos);
                 calls.failCalls(
                         call.kind == Call.Kind.WRITE
                                 ? calls.writes.recoverFromEviction(calls::endAttempts)
@@ -346,6 +355,11 @@ public final class NamespaceChannel {
             }
             default -> calls.failCalls(List.of(call), failure);
         }
+    }
+
+    private void recordServing(Member member, long nowNanos) {
+        routes.recordServing(member, nowNanos);
+        outageDetector.onServed();
     }
 
     private Failure getOverloadFailure() {

@@ -5,6 +5,7 @@ import static io.viewstamp.client.core.Durations.NEVER;
 import static io.viewstamp.client.core.Durations.SECOND_NANOS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
@@ -430,6 +431,7 @@ final class NodeConnection {
             suspected = false;
             unresponsive = false;
             ready = true;
+            core.getMonitor().incrementCount(ClientCounter.CONNECTIONS);
             lastFailure = null;
             core.onConnectionChanged(this);
         }
@@ -441,6 +443,7 @@ final class NodeConnection {
 
     private void fail(FailureCode code, String reason) {
 
+        core.getMonitor().incrementCount(ClientCounter.CONNECTION_FAILURES);
         LOG.debug("connection to {} failed: {}", address, reason);
 
         // A node that has closed an unused connection may be back long before the next frame would clear the suspicion.

@@ -3,6 +3,7 @@ package io.viewstamp.client.core;
 import static io.viewstamp.client.core.Durations.MILLISECOND_NANOS;
 import static io.viewstamp.client.core.Durations.NEVER;
 
+import io.viewstamp.client.ClientCounter;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Request;
@@ -189,6 +190,7 @@ final class PendingCalls {
     void failCalls(List<Call> calls, Failure failure) {
         for (Call call : calls) {
             call.outcomeUnknown = call.mayBeApplied();
+            core.getMonitor().incrementCount(ClientCounter.FAILED_CALLS);
             hadUnknownOutcome |= call.outcomeUnknown;
             removeCall(call);
         }

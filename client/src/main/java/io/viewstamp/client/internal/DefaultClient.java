@@ -1,6 +1,8 @@
 package io.viewstamp.client.internal;
 
 import io.viewstamp.client.Admin;
+import io.viewstamp.client.ClientCounter;
+import io.viewstamp.client.ConnectionListener;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
@@ -26,10 +28,22 @@ public final class DefaultClient implements ViewstampClient {
     private final NamespaceHandles namespaces = new NamespaceHandles();
     private final Signal closed = new Signal();
 
-    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor) {
+    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor, @Nullable ConnectionListener listener) {
         this.context = new ClientContext(core, callbackExecutor);
         this.timeoutNanos =
                 Durations.toPositiveNanos("timeout", core.getSettings().timeout());
+        if (listener != null) {
+            SerialExecutor executor = context.createSerialExecutor();
+            // A separate task, because a direct executor would run the listener inside the core.
+            core.getMonitor()
+                    .setListener((namespace, state) ->
+                            context.runOnLoop(() -> executor.execute(() -> listener.onStateChanged(namespace, state))));
+        }
+    }
+
+    @Override
+    public long getCount(ClientCounter counter) {
+        return context.getCore().getMonitor().getCount(counter);
     }
 
     @Override
