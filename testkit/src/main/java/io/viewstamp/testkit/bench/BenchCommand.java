@@ -183,8 +183,10 @@ public final class BenchCommand implements Callable<Integer> {
                 return PacketFilter.relaunchInPrivateNetwork();
             }
         }
+        Path interrupts = Path.of("/proc/interrupts");
         CoreAssignment cores = CoreAssignment.assignCores(
-                CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount());
+                        CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount())
+                .excludeInterruptCore(Files.exists(interrupts) ? Files.readAllLines(interrupts) : List.of());
         List<String> jvmOptions = new ArrayList<>(stages ? StageAttribution.NODE_JVM_OPTIONS : List.of());
         jvmOptions.addAll(nodeJvmOptions);
         try (Driver.Cluster cluster = driver.startCluster(new Driver.Layout(

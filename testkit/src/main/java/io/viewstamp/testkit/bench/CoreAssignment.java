@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 /** Splits the machine's cores between servers and generators. Both lists are empty if nothing is pinned. */
 public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> generatorCores) {
     private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
+    private static final int MIN_GENERATOR_CORE_COUNT = 4;
 
     /** A loop with separate clients is saturated at about twice this rate. */
     private static final int OPS_PER_SECOND_PER_LOOP = 10_000;
@@ -44,6 +45,32 @@ public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> gene
                                 Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                         .boxed())
                 .toList();
+    }
+
+    /**
+     * Takes from the generators a core that has handled most device interrupts. A disk with one queue costs it a
+     * quarter of its time, and an event loop that runs there falls behind by hundreds of milliseconds.
+     *
+     * @param interruptTable the lines of /proc/interrupts
+     */
+    CoreAssignment excludeInterruptCore(List<String> interruptTable) {
+        if (interruptTable.isEmpty()) {
+            return this;
+        }
+        List<String> columns = List.of(interruptTable.getFirst().strip().split(" +", -1));
+        long[] counts = new long[columns.size()];
+        for (String line : interruptTable) {
+            String[] fields = line.strip().split(" +", -1);
+            if (fields[0].matches("[0-9]+:")) {
+                Arrays.setAll(counts, index -> counts[index] + Long.parseLong(fields[index + 1]));
+            }
+        }
+        long totalCount = Arrays.stream(counts).sum();
+        List<Integer> remaining = generatorCores.stream()
+                .filter(core ->
+                        !columns.contains("CPU" + core) || 2 * counts[columns.indexOf("CPU" + core)] <= totalCount)
+                .toList();
+        return remaining.size() < MIN_GENERATOR_CORE_COUNT ? this : new CoreAssignment(coresByNode, remaining);
     }
 
     int countServerCores() {

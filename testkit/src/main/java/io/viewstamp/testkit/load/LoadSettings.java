@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Everything that a {@link LoadRun} and its generator processes need.
@@ -58,8 +59,15 @@ public record LoadSettings(
                 : workload.workerCount() * workload.nodeCount();
         connectionCount = workload.sharedClients() ? 0 : connectionCount / workload.partCount();
         // With two processes, a shard's candidates are not all in one.
-        int processes =
+        int minProcesses =
                 Math.max(workload.shardCount() > 0 ? 2 : 1, Math.ceilDiv(connectionCount, MAX_CONNECTIONS_PER_PROCESS));
+        // Several processes share pinned cores without a remainder.
+        int processes = pinnedCores.isEmpty() || minProcesses <= 2
+                ? minProcesses
+                : IntStream.rangeClosed(minProcesses, loopCount)
+                        .filter(count -> loopCount % count == 0)
+                        .findFirst()
+                        .orElse(minProcesses);
         int loops = Math.max(1, Math.min(loopCount, workload.workerCount()) / processes);
         return copyWith(copy -> {
             copy.processCount = processes;
