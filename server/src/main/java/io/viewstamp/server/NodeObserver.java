@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.replication.Replica;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
@@ -25,6 +26,9 @@ public interface NodeObserver {
 
     /** A replica started, or its epoch, view, status or serving flag changed. */
     default void onReplicaChanged(long groupId, ReplicaReport report) {}
+
+    /** A replica has flushed, or is sending entries. The observer may call its getters, during this call only. */
+    default void onReplicaOutput(long groupId, Replica replica) {}
 
     /** A replica or its service threw, which is a bug. The node rebuilds that replica from its durable state. */
     default void onReplicaFailed(long groupId, Throwable cause) {}

@@ -1,6 +1,7 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.replication.Message;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Route;
@@ -379,8 +380,15 @@ final class HostedGroup implements ReplicaHost {
         requests.resume();
         flushDeferred = false;
         callReplica(Replica::flush);
+        reportOutput();
         if (statusChanged) {
             requestFlush();
+        }
+    }
+
+    private void reportOutput() {
+        if (replica != null) {
+            context.observer().onReplicaOutput(groupId, replica);
         }
     }
 
@@ -480,6 +488,9 @@ final class HostedGroup implements ReplicaHost {
 
     @Override
     public void send(String node, Envelope envelope) {
+        if (envelope.message() instanceof Message.NewState || envelope.message() instanceof Message.Prepare) {
+            reportOutput();
+        }
         contacts.add(node);
         context.transport().sendReplicationMessage(loop, node, groupId, envelope);
     }

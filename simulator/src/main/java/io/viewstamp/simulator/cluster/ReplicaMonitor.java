@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.cluster;
 
+import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 /** Observes every replica, and checks after each step that the members of a group agree. */
 public final class ReplicaMonitor {
     /** Stands for an entry that the protocol itself appends, such as the first one of a view. */
-    private static final byte[] NO_COMMAND = new byte[0];
+    static final byte[] NO_COMMAND = new byte[0];
 
     /** The longest time without faults from one member's acknowledgement of an entry until another's arrives. */
     private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100 * Scheduler.MILLISECOND;
@@ -43,6 +44,7 @@ public final class ReplicaMonitor {
         final Set<String> supersededNodes = new TreeSet<>();
         long lastProposalNanos;
         final ProtocolInvariants invariants = new ProtocolInvariants();
+        final LogPrefixInvariant logPrefix = new LogPrefixInvariant(commandsByOpNumber);
     }
 
     ReplicaMonitor(Scheduler scheduler) {
@@ -189,7 +191,7 @@ public final class ReplicaMonitor {
         Group group = getGroup(groupId);
         String violation = group.invariants.findViolation(node, group.reportsByNode.put(node, report), report);
         if (violation != null) {
-            reportViolation(node + " in group " + groupId + " " + violation + ": " + describeReport(report));
+            reportViolation(node, groupId, violation, report);
         }
         Configuration configuration = report.configuration();
         Configuration expected = group.configurationsByEpoch.putIfAbsent(configuration.epoch(), configuration);
@@ -201,6 +203,10 @@ public final class ReplicaMonitor {
             reportViolation(node + " serves group " + groupId + " but is no normal primary: " + report);
         }
         lossBudget.onReplicaChanged(node, groupId, report);
+    }
+
+    private void reportViolation(String node, long groupId, String violation, ReplicaReport report) {
+        reportViolation(node + " in group " + groupId + " " + violation + ": " + describeReport(report));
     }
 
     private void reportViolation(String message) {
@@ -245,6 +251,14 @@ public final class ReplicaMonitor {
                 }
                 checkReport(node, groupId, report);
                 onTransition.accept(node);
+            }
+
+            @Override
+            public void onReplicaOutput(long groupId, Replica replica) {
+                String violation = getGroup(groupId).logPrefix.findViolation(node, replica);
+                if (violation != null) {
+                    reportViolation(node, groupId, violation, replica.getReport());
+                }
             }
 
             @Override
