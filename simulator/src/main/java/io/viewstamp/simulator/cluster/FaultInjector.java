@@ -1,5 +1,7 @@
 package io.viewstamp.simulator.cluster;
 
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawElements;
 import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
@@ -33,7 +35,10 @@ public final class FaultInjector {
             Fault.ONE_WAY_PARTITION,
             Fault.PARTIAL_PARTITION);
 
-    private final Cluster cluster;
+    private static final List<ReplicaStatus> TRANSIENT_STATUSES = List.of(
+ReplicaStatus.TRANSITIONING, ReplicaStatus.LEARNER, ReplicaStatus.RETIRING, ReplicaStatus.RECOVERING, ReplicaStatus.VIEW_CHANGE);
+
+private final Cluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SplittableRandom random;
@@ -45,11 +50,15 @@ public final class FaultInjector {
     private final int transitionFaultPermille;
     private final int commitFaultPermille;
     private final int followUpPercent;
+/** The status in which {@link #prolongStatus} keeps replicas in this run, if any. */
+private final @Nullable ReplicaStatus prolongedStatus;
+
     private final Map<String, SimulatedDisk.Backup> backupsByNode = new HashMap<>();
     private boolean active;
     private boolean stateLossAllowed;
     private int phaseCount;
     private long lastFaultEndNanos;
+private long prolongationEndNanos;
 
     /** The kinds of faults; each has a coverage counter. */
     public enum Fault {
@@ -94,6 +103,7 @@ public final class FaultInjector {
         transitionFaultPermille = drawElement(random, List.of(0, 5, 20, 50));
         commitFaultPermille = drawElement(random, List.of(0, 5, 20));
         followUpPercent = drawElement(random, List.of(0, 30, 60));
+prolongedStatus = drawPercent(random, 50) ? drawElement(random, TRANSIENT_STATUSES) : null;
     }
 
     /** Starts a phase of faults. Wiped, old and corrupt disks are included only with {@code allowStateLoss}. */
@@ -106,7 +116,8 @@ public final class FaultInjector {
                 .setListeners(
                         node -> triggerFault(node, transitionFaultPermille),
                         node -> triggerFault(node, commitFaultPermille));
-        scheduleNextFault(++phaseCount);
+        cluster.getMonitor().setReportListener(this::prolongStatus);
+scheduleNextFault(++phaseCount);
     }
 
     /** Stops injecting, and returns how long the current faults still last. */
@@ -250,6 +261,28 @@ public final class FaultInjector {
             scheduler.schedule(
                     drawLogUniform(random, 10, 50_000) * Scheduler.MICROSECOND, () -> injectRandomFault(machine));
         }
+    }
+
+    /**
+     * Keeps one replica at a time in a status that usually lasts milliseconds, while its group changes view without it.
+     * Only its links to the members are blocked, so it still exchanges messages with learners and previous members.
+     */
+    private void prolongStatus(String node, ReplicaReport report) {
+        if (!active || report.status() != prolongedStatus || scheduler.getNowNanos() < prolongationEndNanos) {
+            return;
+        }
+        long durationNanos = drawMillisAsNanos(random, 2000, 10_000);
+        prolongationEndNanos = scheduler.getNowNanos() + durationNanos;
+        extendFaultEnd(durationNanos);
+        scheduler.incrementCounter("fault.PROLONGED_" + report.status());
+        List<String> members = report.configuration().members();
+        scheduler.printTrace("FAULT block " + node + " <-> " + members + " for " + durationNanos / Scheduler.MILLISECOND + " ms");
+        members.stream().filter(member -> !member.equals(node)).forEach(member -> blockLink(node, member, true, durationNanos));
+        scheduler.schedule(drawMillisAsNanos(random, 10, 1000), () -> {
+            if (active) {
+                injectFault(Fault.KILL, getMachine(report.primary()), drawMillisAsNanos(random, 20, 500));
+            }
+        });
     }
 
     private void takeBackup(Machine machine) {

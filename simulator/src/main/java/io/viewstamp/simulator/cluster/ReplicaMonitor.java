@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.cluster;
 
+import java.util.function.BiConsumer;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ProtocolEvent;
@@ -36,6 +37,7 @@ public final class ReplicaMonitor {
     private final Set<String> fullDiskNodes = new TreeSet<>();
     private Consumer<String> onTransition = _ -> {};
     private Consumer<String> onCommit = _ -> {};
+private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
 
     private static final class Group {
         final Map<Long, byte[]> commandsByOpNumber = new HashMap<>();
@@ -66,7 +68,12 @@ public final class ReplicaMonitor {
         onCommit = commitListener;
     }
 
-    public Configuration getLatestConfiguration(long groupId) {
+    /** Sets the listener that receives a node's name and the report of a replica that has changed on it. */
+void setReportListener(BiConsumer<String, ReplicaReport> listener) {
+onReport = listener;
+}
+
+public Configuration getLatestConfiguration(long groupId) {
         return getGroup(groupId).configurationsByEpoch.lastEntry().getValue();
     }
 
@@ -250,6 +257,7 @@ public final class ReplicaMonitor {
                     scheduler.printTrace("group " + groupId + " " + describeReport(report));
                 }
                 checkReport(node, groupId, report);
+onReport.accept(node, report);
                 onTransition.accept(node);
             }
 

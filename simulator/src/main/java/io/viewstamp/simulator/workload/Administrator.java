@@ -1,5 +1,10 @@
 package io.viewstamp.simulator.workload;
 
+import io.viewstamp.simulator.cluster.ReplicaMonitor;
+import io.viewstamp.replication.Configuration;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.ArrayList;
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawElements;
 
@@ -27,6 +32,7 @@ final class Administrator {
 
     private final ClientProcess process;
     private final List<String> nodes;
+private final ReplicaMonitor monitor;
     private final List<Command> enabledCommands;
     private final Map<String, Long> groupIdsByNamespace = new TreeMap<>();
     private final Map<String, Integer> replicaCountsByNamespace = new TreeMap<>();
@@ -39,13 +45,15 @@ final class Administrator {
     private enum Command {
         RECREATE,
         MOVE,
-        RESIZE,
+/** Swaps a member for one that the latest epoch replaced, which becomes a learner of that epoch. */
+READMIT, RESIZE,
         TRANSFER_PRIMARY,
         DRAIN,
         STATUS
     }
 
-    Administrator(ClientProcess process, List<String> nodes) {
+    Administrator(ClientProcess process, List<String> nodes, ReplicaMonitor monitor) {
+this.monitor = monitor;
         this.process = process;
         this.nodes = nodes;
         maxIntervalMillis = process.random.nextLong(500, 4000);
@@ -162,7 +170,8 @@ final class Administrator {
                         .setNamespace(namespace)
                         .addAllNodes(drawElements(
                                 process.random, nodes, replicaCountsByNamespace.getOrDefault(namespace, 3))));
-            case RESIZE -> {
+            case READMIT -> request.setMoveNamespace(MoveNamespaceRequest.newBuilder().setNamespace(namespace).addAllNodes(drawMembersWithPreviousMember(namespace)));
+case RESIZE -> {
                 int replicaCount = drawReplicaCount();
                 replicaCountsByNamespace.put(namespace, replicaCount);
                 yield request.setResizeNamespace(ResizeNamespaceRequest.newBuilder()
@@ -182,7 +191,17 @@ final class Administrator {
         };
     }
 
-    private AdminRequest.Builder createNamespaceRequest(String namespace, int replicaCount) {
+    /** Uses any other node if the latest epoch replaced no member. */
+private List<String> drawMembersWithPreviousMember(String namespace) {
+Configuration latest = monitor.getLatestConfiguration(Objects.requireNonNull(groupIdsByNamespace.get(namespace)));
+List<String> members = new ArrayList<>(latest.members());
+Stream.concat(latest.previousMembers().stream(), drawElements(process.random, nodes, nodes.size()).stream())
+.filter(node -> !members.contains(node)).findFirst()
+.ifPresent(node -> members.set(process.random.nextInt(members.size()), node));
+return members;
+}
+
+private AdminRequest.Builder createNamespaceRequest(String namespace, int replicaCount) {
         return AdminRequest.newBuilder()
                 .setCreateNamespace(CreateNamespaceRequest.newBuilder()
                         .setNamespace(namespace)

@@ -44,7 +44,7 @@ public final class Workload {
         this.random = random;
         recorder = new Recorder(scheduler);
         administrator = new Administrator(
-                new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()), cluster.getNodeNames());
+                new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()), cluster.getNodeNames(), cluster.getMonitor());
         namespaces = createNames("ns", random.nextInt(1, 4));
         workerHosts = createNames("w", random.nextInt(2, 5));
     }
