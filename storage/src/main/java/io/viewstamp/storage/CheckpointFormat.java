@@ -47,7 +47,9 @@ final class CheckpointFormat {
             byte[] buffer = new byte[(int) Math.min(sizeBytes, 256 << 10)];
             for (long position = 0; position < sizeBytes; position += buffer.length) {
                 int length = (int) Math.min(buffer.length, sizeBytes - position);
-                input.read(position, buffer, 0, length);
+                if (!input.tryRead(position, buffer, 0, length)) {
+return false;
+}
                 checksum.update(buffer, 0, length);
             }
             if (!Checksums.isSealed(checksum)) {

@@ -39,9 +39,16 @@ final class FrameIndex {
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, 256 << 10));
         for (long position = 0; position < sizeBytes; position += buffer.capacity()) {
             int length = (int) Math.min(buffer.capacity(), sizeBytes - position);
-            file.read(position, buffer.array(), 0, length);
+            boolean readable = file.tryRead(position, buffer.array(), 0, length);
+if (!readable) {
+// An unreadable frame must not be mistaken for a torn tail.
+completeFiles.remove(name);
+}
             for (int offset = 0; offset <= length - FrameHeader.SIZE_BYTES; offset += manifest.blockSizeBytes()) {
-                FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
+                if (!readable && !file.tryRead(position + offset, buffer.array(), offset, FrameHeader.SIZE_BYTES)) {
+continue;
+}
+FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
                 if (header != null && header.sequence() >= manifest.firstFrameSequence()) {
                     frames.add(new Frame(header, name, position + offset));
                 }
@@ -57,16 +64,32 @@ final class FrameIndex {
         return frames.isEmpty() ? 0 : frames.getLast().header.sequence();
     }
 
-    /** Returns true if the segment that follows the last frame is absent or truncated, so later frames may be lost. */
+    /** Returns the segments that hold a frame, or that a frame names as its successor. The others are spare. */
+Set<String> getUsedFileNames() {
+Set<String> names = new TreeSet<>();
+for (Frame frame : frames) {
+names.add(frame.fileName);
+names.add(getSuccessorFileName(frame));
+}
+return names;
+}
+
+/** Returns true if the segment after the last frame is absent, truncated or unreadable, so frames may be lost. */
     boolean isTailSegmentMissing() {
-        if (frames.isEmpty()) {
-            return true;
-        }
-        Frame last = frames.getLast();
-        int nextNumber = last.header.nextSegmentNumber();
-        return !completeFiles.contains(
-                nextNumber == FrameHeader.NONE
-                        ? last.fileName
-                        : SegmentPool.getFileName(manifest.runNumber(), nextNumber));
-    }
+return frames.isEmpty() || !completeFiles.contains(getSuccessorFileName(frames.getLast()));
+}
+
+private String getSuccessorFileName(Frame frame) {
+int nextNumber = frame.header.nextSegmentNumber();
+return nextNumber == FrameHeader.NONE ? frame.fileName : SegmentPool.getFileName(manifest.runNumber(), nextNumber);
+}
+
+/** Returns the frames that hold a part of any record that ends after frame {@code sequence}. */
+List<Frame> getFramesOfRecordsAfter(long sequence) {
+int index = Math.max(0, frames.size() - 1);
+while (index > 0 && (frames.get(index).header.sequence() > sequence || frames.get(index).header.firstRecordOffset() == FrameHeader.NONE)) {
+index--;
+}
+return frames.subList(index, frames.size());
+}
 }

@@ -259,5 +259,10 @@ public final class LocalDataDirectory implements DataDirectory {
         public void close() throws IOException {
             channel.close();
         }
+
+@Override
+public String toString() {
+return name;
+}
     }
 }

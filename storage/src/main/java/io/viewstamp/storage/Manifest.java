@@ -36,7 +36,9 @@ record Manifest(
         byte[] bytes;
         try (DataFile file = directory.openForReading(FILE_NAME)) {
             bytes = new byte[(int) Math.min(file.getSizeBytes(), MAX_SIZE_BYTES)];
-            file.read(0, bytes, 0, bytes.length);
+            if (!file.tryRead(0, bytes, 0, bytes.length)) {
+return null;
+}
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         if (bytes.length < 2 * Integer.BYTES

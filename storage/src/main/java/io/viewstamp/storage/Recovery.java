@@ -17,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a data directory and judges it. The previous run and its watermark stay unchanged until the new run, which
- * records the verdict, is durable. A crash in between therefore leads to the same verdict again.
+ * Reads a data directory and judges it. The watermark and all that a replay of the previous run can need stay
+ * unchanged until the new run, which records the verdict, is durable. A crash in between therefore leads to the same
+ * verdict again.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -31,7 +32,9 @@ final class Recovery {
     private final SortedMap<String, byte[]> nodeRecords = new TreeMap<>();
     private final Map<Long, CheckpointFile> checkpoints = new TreeMap<>();
     private final Set<String> obsoleteFiles = new TreeSet<>();
-    private long nextRunNumber;
+    private final Set<String> usedSegments = new TreeSet<>();
+private final CheckpointReferences checkpointReferences = new CheckpointReferences();
+private long nextRunNumber;
 
     private Recovery(StorageOptions options, DataDirectory directory) throws IOException {
         this.options = options;
@@ -81,7 +84,10 @@ final class Recovery {
             }
         }
         deleteOtherRuns(manifest);
-    }
+if (verdict != Condition.CORRUPT) {
+deleteUnreferencedFiles();
+}
+}
 
     /** Returns true if the directory is empty, or holds only the empty first frame of an interrupted first start. */
     private boolean isUnused() throws IOException {
@@ -92,9 +98,9 @@ final class Recovery {
         byte[] secondRunId = new byte[Long.BYTES];
         if (!obsoleteFiles.isEmpty()) {
             try (DataFile file = directory.openForReading(firstSegment)) {
-                if (file.getSizeBytes() >= options.blockSizeBytes() + secondRunId.length) {
-                    file.read(options.blockSizeBytes(), secondRunId, 0, secondRunId.length);
-                }
+                if (file.getSizeBytes() >= options.blockSizeBytes() + secondRunId.length && !file.tryRead(options.blockSizeBytes(), secondRunId, 0, secondRunId.length)) {
+return false;
+}
             }
         }
         return ByteBuffer.wrap(secondRunId).getLong() == 0;
@@ -113,8 +119,15 @@ final class Recovery {
         List<Frame> frames = index.getFrames().stream()
                 .filter(frame -> usable == null || frame.header().sequence() <= usable.frameSequence())
                 .toList();
-        try (WalReader reader = new WalReader(directory, frames, manifest.firstFrameSequence())) {
-            reader.readRecords(this::applyRecord);
+        usedSegments.addAll(index.getUsedFileNames());
+try (WalReader reader = new WalReader(directory, frames, manifest.firstFrameSequence())) {
+reader.readRecords(record -> {
+applyRecord(record);
+checkpointReferences.addRecord(record, reader.getIntactSequence() <= syncedSequence);
+});
+if (usable != null && index.getLastSequence() > usable.frameSequence()) {
+addUnsyncedReferences(index.getFramesOfRecordsAfter(usable.frameSequence()));
+}
             long intactSequence = reader.getIntactSequence();
             if (reader.isMalformed() || intactSequence < syncedSequence) {
                 return Condition.CORRUPT;
@@ -132,7 +145,13 @@ final class Recovery {
         return usable != null || laterRunExisted ? Condition.STALE : Condition.UNVERIFIED;
     }
 
-    private void applyRecord(WalRecord record) {
+    private void addUnsyncedReferences(List<Frame> frames) throws IOException {
+try (WalReader reader = new WalReader(directory, frames, frames.getFirst().header().sequence())) {
+reader.readRecords(record -> checkpointReferences.addRecord(record, false));
+}
+}
+
+private void applyRecord(WalRecord record) {
         switch (record) {
             case WalRecord.Append append ->
                 replayedGroups
@@ -176,7 +195,18 @@ final class Recovery {
         }
     }
 
-    /** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
+    /** Frees spare segments and partial or superseded checkpoints, whose space the new run may need on a full disk. */
+private void deleteUnreferencedFiles() throws IOException {
+Set<String> unreferencedFiles = new TreeSet<>(obsoleteFiles);
+unreferencedFiles.removeAll(usedSegments);
+unreferencedFiles.removeAll(checkpointReferences.getFileNames());
+for (String name : unreferencedFiles) {
+directory.delete(name);
+obsoleteFiles.remove(name);
+}
+}
+
+/** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
     void deleteObsoleteFiles() throws IOException {
         for (String name : obsoleteFiles) {
             directory.delete(name);

@@ -82,8 +82,7 @@ final class WalReader extends InputStream {
         if (payload.length < sizeBytes) {
             payload = new byte[sizeBytes];
         }
-        file.read(payloadPosition, payload, 0, sizeBytes);
-        if (Checksums.computeChecksum(payload, 0, sizeBytes) != header.payloadChecksum()) {
+        if (!file.tryRead(payloadPosition, payload, 0, sizeBytes) || Checksums.computeChecksum(payload, 0, sizeBytes) != header.payloadChecksum()) {
             return false;
         }
         limit = sizeBytes;

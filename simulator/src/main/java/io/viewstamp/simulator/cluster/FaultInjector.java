@@ -379,10 +379,11 @@ scheduleNextFault(++phaseCount);
         }
         String name = drawElement(random, names);
         int position = random.nextInt(disk.getSizeBytes(name));
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
             case 0 -> disk.removeFile(name);
             case 1 -> disk.truncateFile(name, position);
-            default -> disk.flipBit(name, position);
+            case 2 -> disk.markUnreadable(name, position);
+default -> disk.flipBit(name, position);
         }
     }
 

@@ -19,7 +19,9 @@ final class Inode {
     /** The sectors whose sync failed. As in Linux, they stay readable, and no later sync writes them. */
     private final BitSet droppedSectors = new BitSet();
 
-    /** What the disk holds; valid only for dirty and dropped sectors. */
+    /** The sectors whose reads fail. */
+private final BitSet unreadableSectors = new BitSet();
+/** What the disk holds; valid only for dirty and dropped sectors. */
     private byte[] durableContent = new byte[0];
 
     int getSizeBytes() {
@@ -89,7 +91,16 @@ final class Inode {
         durableSizeBytes = newSizeBytes;
     }
 
-    void flipBit(int position) {
+    void markUnreadable(int position) {
+unreadableSectors.set(position / SECTOR_SIZE_BYTES);
+}
+
+boolean isReadable(int position, int length) {
+int index = unreadableSectors.nextSetBit(position / SECTOR_SIZE_BYTES);
+return length == 0 || index < 0 || index * SECTOR_SIZE_BYTES >= position + length;
+}
+
+void flipBit(int position) {
         content[position] ^= 0x10;
     }
 

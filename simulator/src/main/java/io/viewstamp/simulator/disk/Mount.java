@@ -143,13 +143,16 @@ public final class Mount implements DataDirectory, WatermarkStore {
             if (position + length > inode.getSizeBytes()) {
                 throw new EOFException("position=" + (position + length) + " exceeds size=" + inode.getSizeBytes());
             }
-            inode.read((int) position, target, offset, length);
+            if (!inode.isReadable((int) position, length)) {
+throw new InjectedIoException("Input/output error");
+}
+inode.read((int) position, target, offset, length);
         }
 
         @Override
         public void write(long position, byte[] source, int offset, int length) throws IOException {
             getDisk().checkFaults();
-            if (disk.isFull() && position + length > inode.getSizeBytes()) {
+            if (!disk.canAllocate(position + length - inode.getSizeBytes())) {
                 throw new InjectedIoException("No space left on device");
             }
             inode.write((int) position, source, offset, length);

@@ -29,7 +29,7 @@ public final class SimulatedDisk {
     private final Set<String> damagedFiles = new TreeSet<>();
     private @Nullable Watermark watermark;
     private @Nullable Mount mount;
-    private boolean full;
+    private long capacityBytes = Long.MAX_VALUE;
     private long operationCount;
     private long crashOperation = -1;
     private long failingOperation = -1;
@@ -87,8 +87,16 @@ public final class SimulatedDisk {
 
     /** While the disk is full, a write that extends a file fails. */
     public void setFull(boolean full) {
-        this.full = full;
-    }
+        setCapacityBytes(full ? 0 : Long.MAX_VALUE);
+}
+
+public void setCapacityBytes(long capacityBytes) {
+this.capacityBytes = capacityBytes;
+}
+
+public long getUsedBytes() {
+return files.values().stream().mapToLong(Inode::getSizeBytes).sum();
+}
 
     public void losePower() {
         unmount();
@@ -136,7 +144,12 @@ public final class SimulatedDisk {
         Objects.requireNonNull(files.get(name), name).flipBit(position);
     }
 
-    public void editFile(String name, Consumer<byte[]> editor) {
+    /** Reads of the sector at {@code position} fail, as after a checksum mismatch in the file system. */
+public void markUnreadable(String name, int position) {
+Objects.requireNonNull(files.get(name), name).markUnreadable(position);
+}
+
+public void editFile(String name, Consumer<byte[]> editor) {
         Inode inode = Objects.requireNonNull(files.get(name), name);
         byte[] content = readContent(inode);
         editor.accept(content);
@@ -177,9 +190,9 @@ public final class SimulatedDisk {
         }
     }
 
-    boolean isFull() {
-        return full;
-    }
+    boolean canAllocate(long sizeBytes) {
+return sizeBytes <= 0 || capacityBytes == Long.MAX_VALUE || getUsedBytes() + sizeBytes <= capacityBytes;
+}
 
     @Nullable
     Inode findFile(String name) {

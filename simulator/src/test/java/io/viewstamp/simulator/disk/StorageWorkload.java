@@ -22,7 +22,9 @@ import java.util.TreeMap;
 final class StorageWorkload implements StorageListener {
     private static final StorageOptions OPTIONS = new StorageOptions("a", false, 128, 1024, 2);
 
-    final SimulatedDisk disk;
+    private static final long TEMPORARY_GROUP_ID = 100;
+
+final SimulatedDisk disk;
     final List<Exception> failures = new ArrayList<>();
 
     private final SplittableRandom random;
@@ -134,7 +136,26 @@ final class StorageWorkload implements StorageListener {
         runAllTasks();
     }
 
-    private void runAllTasks() {
+    /** Writes a checkpoint of a new group, which no record names. */
+void writeUnnamedCheckpoint(int sizeBytes) {
+storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add).writeCheckpoint(1, output -> {
+for (int index = 0; index < sizeBytes; index++) {
+output.write(index);
+}
+}, () -> {});
+runAllTasks();
+}
+
+/** Fills several segments and then frees all but the last, so that some become spare. */
+void createSpareSegments() {
+handles.put(TEMPORARY_GROUP_ID, storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add));
+rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v".repeat(5 * OPTIONS.segmentSizeBytes())), 0));
+finishWrites();
+rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v"), 0));
+finishWrites();
+}
+
+void runAllTasks() {
         while (!walTasks.isEmpty() || !backgroundTasks.isEmpty() || !groupTasks.isEmpty()) {
             List.of(walTasks, backgroundTasks, groupTasks).forEach(StorageWorkload::runTask);
         }
@@ -151,7 +172,7 @@ final class StorageWorkload implements StorageListener {
         putNodeRecord(key, random.nextInt(3) == 0 ? "" : createText(8));
     }
 
-    private void putNodeRecord(String key, String value) {
+    void putNodeRecord(String key, String value) {
         nodeRecords.put(key, value);
         recordState(storage.putNodeRecord(key, value.getBytes(UTF_8)));
     }
