@@ -1,9 +1,9 @@
 package io.viewstamp.server;
 
-import io.viewstamp.replication.Replica;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
 
 /** A hook for metrics and invariant checks. Methods run on the node's event loops and must not block. */

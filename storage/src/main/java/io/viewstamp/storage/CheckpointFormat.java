@@ -48,8 +48,8 @@ final class CheckpointFormat {
             for (long position = 0; position < sizeBytes; position += buffer.length) {
                 int length = (int) Math.min(buffer.length, sizeBytes - position);
                 if (!input.tryRead(position, buffer, 0, length)) {
-return false;
-}
+                    return false;
+                }
                 checksum.update(buffer, 0, length);
             }
             if (!Checksums.isSealed(checksum)) {

@@ -1,9 +1,9 @@
 package io.viewstamp.storage;
 
-import org.slf4j.LoggerFactory;
-import java.nio.channels.ClosedChannelException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import org.slf4j.LoggerFactory;
 
 /** An open file. Until {@link #sync} returns, a power loss may keep any subset of the written sectors. */
 public interface DataFile extends Closeable {
@@ -24,7 +24,8 @@ public interface DataFile extends Closeable {
             } catch (ClosedChannelException e) {
                 throw e;
             } catch (IOException e) {
-                LoggerFactory.getLogger(DataFile.class).warn("Cannot read position={} length={} of {}: {}", position, length, this, e.getMessage());
+                LoggerFactory.getLogger(DataFile.class)
+                        .warn("Cannot read position={} length={} of {}: {}", position, length, this, e.getMessage());
             }
         }
         return false;

@@ -40,15 +40,15 @@ final class FrameIndex {
         for (long position = 0; position < sizeBytes; position += buffer.capacity()) {
             int length = (int) Math.min(buffer.capacity(), sizeBytes - position);
             boolean readable = file.tryRead(position, buffer.array(), 0, length);
-if (!readable) {
-// An unreadable frame must not be mistaken for a torn tail.
-completeFiles.remove(name);
-}
+            if (!readable) {
+                // An unreadable frame must not be mistaken for a torn tail.
+                completeFiles.remove(name);
+            }
             for (int offset = 0; offset <= length - FrameHeader.SIZE_BYTES; offset += manifest.blockSizeBytes()) {
                 if (!readable && !file.tryRead(position + offset, buffer.array(), offset, FrameHeader.SIZE_BYTES)) {
-continue;
-}
-FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
+                    continue;
+                }
+                FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
                 if (header != null && header.sequence() >= manifest.firstFrameSequence()) {
                     frames.add(new Frame(header, name, position + offset));
                 }
@@ -65,31 +65,35 @@ FrameHeader header = FrameHeader.decode(buffer, offset, manifest.runId());
     }
 
     /** Returns the segments that hold a frame, or that a frame names as its successor. The others are spare. */
-Set<String> getUsedFileNames() {
-Set<String> names = new TreeSet<>();
-for (Frame frame : frames) {
-names.add(frame.fileName);
-names.add(getSuccessorFileName(frame));
-}
-return names;
-}
+    Set<String> getUsedFileNames() {
+        Set<String> names = new TreeSet<>();
+        for (Frame frame : frames) {
+            names.add(frame.fileName);
+            names.add(getSuccessorFileName(frame));
+        }
+        return names;
+    }
 
-/** Returns true if the segment after the last frame is absent, truncated or unreadable, so frames may be lost. */
+    /** Returns true if the segment after the last frame is absent, truncated or unreadable, so frames may be lost. */
     boolean isTailSegmentMissing() {
-return frames.isEmpty() || !completeFiles.contains(getSuccessorFileName(frames.getLast()));
-}
+        return frames.isEmpty() || !completeFiles.contains(getSuccessorFileName(frames.getLast()));
+    }
 
-private String getSuccessorFileName(Frame frame) {
-int nextNumber = frame.header.nextSegmentNumber();
-return nextNumber == FrameHeader.NONE ? frame.fileName : SegmentPool.getFileName(manifest.runNumber(), nextNumber);
-}
+    private String getSuccessorFileName(Frame frame) {
+        int nextNumber = frame.header.nextSegmentNumber();
+        return nextNumber == FrameHeader.NONE
+                ? frame.fileName
+                : SegmentPool.getFileName(manifest.runNumber(), nextNumber);
+    }
 
-/** Returns the frames that hold a part of any record that ends after frame {@code sequence}. */
-List<Frame> getFramesOfRecordsAfter(long sequence) {
-int index = Math.max(0, frames.size() - 1);
-while (index > 0 && (frames.get(index).header.sequence() > sequence || frames.get(index).header.firstRecordOffset() == FrameHeader.NONE)) {
-index--;
-}
-return frames.subList(index, frames.size());
-}
+    /** Returns the frames that hold a part of any record that ends after frame {@code sequence}. */
+    List<Frame> getFramesOfRecordsAfter(long sequence) {
+        int index = Math.max(0, frames.size() - 1);
+        while (index > 0
+                && (frames.get(index).header.sequence() > sequence
+                        || frames.get(index).header.firstRecordOffset() == FrameHeader.NONE)) {
+            index--;
+        }
+        return frames.subList(index, frames.size());
+    }
 }

@@ -260,9 +260,9 @@ public final class LocalDataDirectory implements DataDirectory {
             channel.close();
         }
 
-@Override
-public String toString() {
-return name;
-}
+        @Override
+        public String toString() {
+            return name;
+        }
     }
 }

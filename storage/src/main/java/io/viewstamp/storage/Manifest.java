@@ -37,8 +37,8 @@ record Manifest(
         try (DataFile file = directory.openForReading(FILE_NAME)) {
             bytes = new byte[(int) Math.min(file.getSizeBytes(), MAX_SIZE_BYTES)];
             if (!file.tryRead(0, bytes, 0, bytes.length)) {
-return null;
-}
+                return null;
+            }
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         if (bytes.length < 2 * Integer.BYTES

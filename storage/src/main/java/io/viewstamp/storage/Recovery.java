@@ -33,8 +33,8 @@ final class Recovery {
     private final Map<Long, CheckpointFile> checkpoints = new TreeMap<>();
     private final Set<String> obsoleteFiles = new TreeSet<>();
     private final Set<String> usedSegments = new TreeSet<>();
-private final CheckpointReferences checkpointReferences = new CheckpointReferences();
-private long nextRunNumber;
+    private final CheckpointReferences checkpointReferences = new CheckpointReferences();
+    private long nextRunNumber;
 
     private Recovery(StorageOptions options, DataDirectory directory) throws IOException {
         this.options = options;
@@ -84,10 +84,10 @@ private long nextRunNumber;
             }
         }
         deleteOtherRuns(manifest);
-if (verdict != Condition.CORRUPT) {
-deleteUnreferencedFiles();
-}
-}
+        if (verdict != Condition.CORRUPT) {
+            deleteUnreferencedFiles();
+        }
+    }
 
     /** Returns true if the directory is empty, or holds only the empty first frame of an interrupted first start. */
     private boolean isUnused() throws IOException {
@@ -98,9 +98,10 @@ deleteUnreferencedFiles();
         byte[] secondRunId = new byte[Long.BYTES];
         if (!obsoleteFiles.isEmpty()) {
             try (DataFile file = directory.openForReading(firstSegment)) {
-                if (file.getSizeBytes() >= options.blockSizeBytes() + secondRunId.length && !file.tryRead(options.blockSizeBytes(), secondRunId, 0, secondRunId.length)) {
-return false;
-}
+                if (file.getSizeBytes() >= options.blockSizeBytes() + secondRunId.length
+                        && !file.tryRead(options.blockSizeBytes(), secondRunId, 0, secondRunId.length)) {
+                    return false;
+                }
             }
         }
         return ByteBuffer.wrap(secondRunId).getLong() == 0;
@@ -120,14 +121,14 @@ return false;
                 .filter(frame -> usable == null || frame.header().sequence() <= usable.frameSequence())
                 .toList();
         usedSegments.addAll(index.getUsedFileNames());
-try (WalReader reader = new WalReader(directory, frames, manifest.firstFrameSequence())) {
-reader.readRecords(record -> {
-applyRecord(record);
-checkpointReferences.addRecord(record, reader.getIntactSequence() <= syncedSequence);
-});
-if (usable != null && index.getLastSequence() > usable.frameSequence()) {
-addUnsyncedReferences(index.getFramesOfRecordsAfter(usable.frameSequence()));
-}
+        try (WalReader reader = new WalReader(directory, frames, manifest.firstFrameSequence())) {
+            reader.readRecords(record -> {
+                applyRecord(record);
+                checkpointReferences.addRecord(record, reader.getIntactSequence() <= syncedSequence);
+            });
+            if (usable != null && index.getLastSequence() > usable.frameSequence()) {
+                addUnsyncedReferences(index.getFramesOfRecordsAfter(usable.frameSequence()));
+            }
             long intactSequence = reader.getIntactSequence();
             if (reader.isMalformed() || intactSequence < syncedSequence) {
                 return Condition.CORRUPT;
@@ -146,12 +147,13 @@ addUnsyncedReferences(index.getFramesOfRecordsAfter(usable.frameSequence()));
     }
 
     private void addUnsyncedReferences(List<Frame> frames) throws IOException {
-try (WalReader reader = new WalReader(directory, frames, frames.getFirst().header().sequence())) {
-reader.readRecords(record -> checkpointReferences.addRecord(record, false));
-}
-}
+        try (WalReader reader =
+                new WalReader(directory, frames, frames.getFirst().header().sequence())) {
+            reader.readRecords(record -> checkpointReferences.addRecord(record, false));
+        }
+    }
 
-private void applyRecord(WalRecord record) {
+    private void applyRecord(WalRecord record) {
         switch (record) {
             case WalRecord.Append append ->
                 replayedGroups
@@ -196,17 +198,17 @@ private void applyRecord(WalRecord record) {
     }
 
     /** Frees spare segments and partial or superseded checkpoints, whose space the new run may need on a full disk. */
-private void deleteUnreferencedFiles() throws IOException {
-Set<String> unreferencedFiles = new TreeSet<>(obsoleteFiles);
-unreferencedFiles.removeAll(usedSegments);
-unreferencedFiles.removeAll(checkpointReferences.getFileNames());
-for (String name : unreferencedFiles) {
-directory.delete(name);
-obsoleteFiles.remove(name);
-}
-}
+    private void deleteUnreferencedFiles() throws IOException {
+        Set<String> unreferencedFiles = new TreeSet<>(obsoleteFiles);
+        unreferencedFiles.removeAll(usedSegments);
+        unreferencedFiles.removeAll(checkpointReferences.getFileNames());
+        for (String name : unreferencedFiles) {
+            directory.delete(name);
+            obsoleteFiles.remove(name);
+        }
+    }
 
-/** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
+    /** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
     void deleteObsoleteFiles() throws IOException {
         for (String name : obsoleteFiles) {
             directory.delete(name);

@@ -82,7 +82,8 @@ final class WalReader extends InputStream {
         if (payload.length < sizeBytes) {
             payload = new byte[sizeBytes];
         }
-        if (!file.tryRead(payloadPosition, payload, 0, sizeBytes) || Checksums.computeChecksum(payload, 0, sizeBytes) != header.payloadChecksum()) {
+        if (!file.tryRead(payloadPosition, payload, 0, sizeBytes)
+                || Checksums.computeChecksum(payload, 0, sizeBytes) != header.payloadChecksum()) {
             return false;
         }
         limit = sizeBytes;

@@ -1,13 +1,13 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.replication.Message;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.Message;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaHost;

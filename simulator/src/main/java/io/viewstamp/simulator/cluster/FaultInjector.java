@@ -1,13 +1,13 @@
 package io.viewstamp.simulator.cluster;
 
-import io.viewstamp.replication.ReplicaReport;
-import io.viewstamp.replication.ReplicaStatus;
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawElements;
 import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
 import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
@@ -35,10 +35,17 @@ public final class FaultInjector {
             Fault.ONE_WAY_PARTITION,
             Fault.PARTIAL_PARTITION);
 
+    /** TRANSITIONING is the rarest status, so it has a greater weight. */
     private static final List<ReplicaStatus> TRANSIENT_STATUSES = List.of(
-ReplicaStatus.TRANSITIONING, ReplicaStatus.LEARNER, ReplicaStatus.RETIRING, ReplicaStatus.RECOVERING, ReplicaStatus.VIEW_CHANGE);
+            ReplicaStatus.TRANSITIONING,
+            ReplicaStatus.TRANSITIONING,
+            ReplicaStatus.TRANSITIONING,
+            ReplicaStatus.LEARNER,
+            ReplicaStatus.RETIRING,
+            ReplicaStatus.RECOVERING,
+            ReplicaStatus.VIEW_CHANGE);
 
-private final Cluster cluster;
+    private final Cluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SplittableRandom random;
@@ -50,15 +57,15 @@ private final Cluster cluster;
     private final int transitionFaultPermille;
     private final int commitFaultPermille;
     private final int followUpPercent;
-/** The status in which {@link #prolongStatus} keeps replicas in this run, if any. */
-private final @Nullable ReplicaStatus prolongedStatus;
+    /** The status in which {@link #prolongStatus} keeps replicas in this run, if any. */
+    private final @Nullable ReplicaStatus prolongedStatus;
 
     private final Map<String, SimulatedDisk.Backup> backupsByNode = new HashMap<>();
     private boolean active;
     private boolean stateLossAllowed;
     private int phaseCount;
     private long lastFaultEndNanos;
-private long prolongationEndNanos;
+    private long prolongationEndNanos;
 
     /** The kinds of faults; each has a coverage counter. */
     public enum Fault {
@@ -103,7 +110,7 @@ private long prolongationEndNanos;
         transitionFaultPermille = drawElement(random, List.of(0, 5, 20, 50));
         commitFaultPermille = drawElement(random, List.of(0, 5, 20));
         followUpPercent = drawElement(random, List.of(0, 30, 60));
-prolongedStatus = drawPercent(random, 50) ? drawElement(random, TRANSIENT_STATUSES) : null;
+        prolongedStatus = drawPercent(random, 50) ? drawElement(random, TRANSIENT_STATUSES) : null;
     }
 
     /** Starts a phase of faults. Wiped, old and corrupt disks are included only with {@code allowStateLoss}. */
@@ -117,7 +124,7 @@ prolongedStatus = drawPercent(random, 50) ? drawElement(random, TRANSIENT_STATUS
                         node -> triggerFault(node, transitionFaultPermille),
                         node -> triggerFault(node, commitFaultPermille));
         cluster.getMonitor().setReportListener(this::prolongStatus);
-scheduleNextFault(++phaseCount);
+        scheduleNextFault(++phaseCount);
     }
 
     /** Stops injecting, and returns how long the current faults still last. */
@@ -276,8 +283,11 @@ scheduleNextFault(++phaseCount);
         extendFaultEnd(durationNanos);
         scheduler.incrementCounter("fault.PROLONGED_" + report.status());
         List<String> members = report.configuration().members();
-        scheduler.printTrace("FAULT block " + node + " <-> " + members + " for " + durationNanos / Scheduler.MILLISECOND + " ms");
-        members.stream().filter(member -> !member.equals(node)).forEach(member -> blockLink(node, member, true, durationNanos));
+        scheduler.printTrace(
+                "FAULT block " + node + " <-> " + members + " for " + durationNanos / Scheduler.MILLISECOND + " ms");
+        members.stream()
+                .filter(member -> !member.equals(node))
+                .forEach(member -> blockLink(node, member, true, durationNanos));
         scheduler.schedule(drawMillisAsNanos(random, 10, 1000), () -> {
             if (active) {
                 injectFault(Fault.KILL, getMachine(report.primary()), drawMillisAsNanos(random, 20, 500));
@@ -383,7 +393,7 @@ scheduleNextFault(++phaseCount);
             case 0 -> disk.removeFile(name);
             case 1 -> disk.truncateFile(name, position);
             case 2 -> disk.markUnreadable(name, position);
-default -> disk.flipBit(name, position);
+            default -> disk.flipBit(name, position);
         }
     }
 

@@ -77,8 +77,11 @@ final class LogPrefixInvariant {
             return null;
         }
         long checkedOpNumber = log.baseOpNumber();
-        CheckedPrefix previous = checkedPrefixesByNode.put(node, new CheckedPrefix(backup, viewId, report.commitNumber()));
-        if (previous != null && previous.backup().equals(backup) && previous.viewId().equals(viewId)) {
+        CheckedPrefix previous =
+                checkedPrefixesByNode.put(node, new CheckedPrefix(backup, viewId, report.commitNumber()));
+        if (previous != null
+                && previous.backup().equals(backup)
+                && previous.viewId().equals(viewId)) {
             checkedOpNumber = Math.max(checkedOpNumber, previous.opNumber());
         }
         for (long opNumber = checkedOpNumber + 1; opNumber <= report.opNumber(); opNumber++) {

@@ -1,9 +1,8 @@
 package io.viewstamp.simulator.cluster;
 
-import java.util.function.BiConsumer;
-import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.NodeObserver;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Observes every replica, and checks after each step that the members of a group agree. */
@@ -37,7 +37,7 @@ public final class ReplicaMonitor {
     private final Set<String> fullDiskNodes = new TreeSet<>();
     private Consumer<String> onTransition = _ -> {};
     private Consumer<String> onCommit = _ -> {};
-private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
+    private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
 
     private static final class Group {
         final Map<Long, byte[]> commandsByOpNumber = new HashMap<>();
@@ -69,11 +69,11 @@ private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
     }
 
     /** Sets the listener that receives a node's name and the report of a replica that has changed on it. */
-void setReportListener(BiConsumer<String, ReplicaReport> listener) {
-onReport = listener;
-}
+    void setReportListener(BiConsumer<String, ReplicaReport> listener) {
+        onReport = listener;
+    }
 
-public Configuration getLatestConfiguration(long groupId) {
+    public Configuration getLatestConfiguration(long groupId) {
         return getGroup(groupId).configurationsByEpoch.lastEntry().getValue();
     }
 
@@ -257,7 +257,7 @@ public Configuration getLatestConfiguration(long groupId) {
                     scheduler.printTrace("group " + groupId + " " + describeReport(report));
                 }
                 checkReport(node, groupId, report);
-onReport.accept(node, report);
+                onReport.accept(node, report);
                 onTransition.accept(node);
             }
 

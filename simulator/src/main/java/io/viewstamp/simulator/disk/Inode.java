@@ -20,8 +20,8 @@ final class Inode {
     private final BitSet droppedSectors = new BitSet();
 
     /** The sectors whose reads fail. */
-private final BitSet unreadableSectors = new BitSet();
-/** What the disk holds; valid only for dirty and dropped sectors. */
+    private final BitSet unreadableSectors = new BitSet();
+    /** What the disk holds; valid only for dirty and dropped sectors. */
     private byte[] durableContent = new byte[0];
 
     int getSizeBytes() {
@@ -92,15 +92,15 @@ private final BitSet unreadableSectors = new BitSet();
     }
 
     void markUnreadable(int position) {
-unreadableSectors.set(position / SECTOR_SIZE_BYTES);
-}
+        unreadableSectors.set(position / SECTOR_SIZE_BYTES);
+    }
 
-boolean isReadable(int position, int length) {
-int index = unreadableSectors.nextSetBit(position / SECTOR_SIZE_BYTES);
-return length == 0 || index < 0 || index * SECTOR_SIZE_BYTES >= position + length;
-}
+    boolean isReadable(int position, int length) {
+        int index = unreadableSectors.nextSetBit(position / SECTOR_SIZE_BYTES);
+        return length == 0 || index < 0 || index * SECTOR_SIZE_BYTES >= position + length;
+    }
 
-void flipBit(int position) {
+    void flipBit(int position) {
         content[position] ^= 0x10;
     }
 

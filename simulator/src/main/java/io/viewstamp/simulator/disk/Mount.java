@@ -144,9 +144,9 @@ public final class Mount implements DataDirectory, WatermarkStore {
                 throw new EOFException("position=" + (position + length) + " exceeds size=" + inode.getSizeBytes());
             }
             if (!inode.isReadable((int) position, length)) {
-throw new InjectedIoException("Input/output error");
-}
-inode.read((int) position, target, offset, length);
+                throw new InjectedIoException("Input/output error");
+            }
+            inode.read((int) position, target, offset, length);
         }
 
         @Override

@@ -88,15 +88,15 @@ public final class SimulatedDisk {
     /** While the disk is full, a write that extends a file fails. */
     public void setFull(boolean full) {
         setCapacityBytes(full ? 0 : Long.MAX_VALUE);
-}
+    }
 
-public void setCapacityBytes(long capacityBytes) {
-this.capacityBytes = capacityBytes;
-}
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
 
-public long getUsedBytes() {
-return files.values().stream().mapToLong(Inode::getSizeBytes).sum();
-}
+    public long getUsedBytes() {
+        return files.values().stream().mapToLong(Inode::getSizeBytes).sum();
+    }
 
     public void losePower() {
         unmount();
@@ -145,11 +145,11 @@ return files.values().stream().mapToLong(Inode::getSizeBytes).sum();
     }
 
     /** Reads of the sector at {@code position} fail, as after a checksum mismatch in the file system. */
-public void markUnreadable(String name, int position) {
-Objects.requireNonNull(files.get(name), name).markUnreadable(position);
-}
+    public void markUnreadable(String name, int position) {
+        Objects.requireNonNull(files.get(name), name).markUnreadable(position);
+    }
 
-public void editFile(String name, Consumer<byte[]> editor) {
+    public void editFile(String name, Consumer<byte[]> editor) {
         Inode inode = Objects.requireNonNull(files.get(name), name);
         byte[] content = readContent(inode);
         editor.accept(content);
@@ -191,8 +191,8 @@ public void editFile(String name, Consumer<byte[]> editor) {
     }
 
     boolean canAllocate(long sizeBytes) {
-return sizeBytes <= 0 || capacityBytes == Long.MAX_VALUE || getUsedBytes() + sizeBytes <= capacityBytes;
-}
+        return sizeBytes <= 0 || capacityBytes == Long.MAX_VALUE || getUsedBytes() + sizeBytes <= capacityBytes;
+    }
 
     @Nullable
     Inode findFile(String name) {

@@ -1,12 +1,8 @@
 package io.viewstamp.simulator.workload;
 
-import io.viewstamp.simulator.cluster.ReplicaMonitor;
-import io.viewstamp.replication.Configuration;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.ArrayList;
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawElements;
+import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
@@ -19,10 +15,15 @@ import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.simulator.cluster.ReplicaMonitor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Initializes the cluster, and then issues a random subset of the administrative commands. */
@@ -32,7 +33,7 @@ final class Administrator {
 
     private final ClientProcess process;
     private final List<String> nodes;
-private final ReplicaMonitor monitor;
+    private final ReplicaMonitor monitor;
     private final List<Command> enabledCommands;
     private final Map<String, Long> groupIdsByNamespace = new TreeMap<>();
     private final Map<String, Integer> replicaCountsByNamespace = new TreeMap<>();
@@ -45,15 +46,16 @@ private final ReplicaMonitor monitor;
     private enum Command {
         RECREATE,
         MOVE,
-/** Swaps a member for one that the latest epoch replaced, which becomes a learner of that epoch. */
-READMIT, RESIZE,
+        /** Swaps a member for one that the latest epoch replaced, which becomes a learner of that epoch. */
+        READMIT,
+        RESIZE,
         TRANSFER_PRIMARY,
         DRAIN,
         STATUS
     }
 
     Administrator(ClientProcess process, List<String> nodes, ReplicaMonitor monitor) {
-this.monitor = monitor;
+        this.monitor = monitor;
         this.process = process;
         this.nodes = nodes;
         maxIntervalMillis = process.random.nextLong(500, 4000);
@@ -127,6 +129,17 @@ this.monitor = monitor;
     void start() {
         active = true;
         sendRandomCommand();
+        if (drawPercent(process.random, 30)) {
+            repeatReadmissions();
+        }
+    }
+
+    /** Makes each reconfiguration overlap the end of the previous one. */
+    private void repeatReadmissions() {
+        if (active) {
+            sendCountedRequest(createRequest(Command.READMIT));
+            process.scheduleTask(100, 1000, this::repeatReadmissions);
+        }
     }
 
     void stop() {
@@ -170,8 +183,11 @@ this.monitor = monitor;
                         .setNamespace(namespace)
                         .addAllNodes(drawElements(
                                 process.random, nodes, replicaCountsByNamespace.getOrDefault(namespace, 3))));
-            case READMIT -> request.setMoveNamespace(MoveNamespaceRequest.newBuilder().setNamespace(namespace).addAllNodes(drawMembersWithPreviousMember(namespace)));
-case RESIZE -> {
+            case READMIT ->
+                request.setMoveNamespace(MoveNamespaceRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .addAllNodes(drawMembersWithPreviousMember(namespace)));
+            case RESIZE -> {
                 int replicaCount = drawReplicaCount();
                 replicaCountsByNamespace.put(namespace, replicaCount);
                 yield request.setResizeNamespace(ResizeNamespaceRequest.newBuilder()
@@ -192,16 +208,18 @@ case RESIZE -> {
     }
 
     /** Uses any other node if the latest epoch replaced no member. */
-private List<String> drawMembersWithPreviousMember(String namespace) {
-Configuration latest = monitor.getLatestConfiguration(Objects.requireNonNull(groupIdsByNamespace.get(namespace)));
-List<String> members = new ArrayList<>(latest.members());
-Stream.concat(latest.previousMembers().stream(), drawElements(process.random, nodes, nodes.size()).stream())
-.filter(node -> !members.contains(node)).findFirst()
-.ifPresent(node -> members.set(process.random.nextInt(members.size()), node));
-return members;
-}
+    private List<String> drawMembersWithPreviousMember(String namespace) {
+        Configuration latest =
+                monitor.getLatestConfiguration(Objects.requireNonNull(groupIdsByNamespace.get(namespace)));
+        List<String> members = new ArrayList<>(latest.members());
+        Stream.concat(latest.previousMembers().stream(), drawElements(process.random, nodes, nodes.size()).stream())
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .ifPresent(node -> members.set(process.random.nextInt(members.size()), node));
+        return members;
+    }
 
-private AdminRequest.Builder createNamespaceRequest(String namespace, int replicaCount) {
+    private AdminRequest.Builder createNamespaceRequest(String namespace, int replicaCount) {
         return AdminRequest.newBuilder()
                 .setCreateNamespace(CreateNamespaceRequest.newBuilder()
                         .setNamespace(namespace)

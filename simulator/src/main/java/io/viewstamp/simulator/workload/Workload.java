@@ -44,7 +44,9 @@ public final class Workload {
         this.random = random;
         recorder = new Recorder(scheduler);
         administrator = new Administrator(
-                new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()), cluster.getNodeNames(), cluster.getMonitor());
+                new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()),
+                cluster.getNodeNames(),
+                cluster.getMonitor());
         namespaces = createNames("ns", random.nextInt(1, 4));
         workerHosts = createNames("w", random.nextInt(2, 5));
     }

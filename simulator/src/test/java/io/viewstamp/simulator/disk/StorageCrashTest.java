@@ -1,15 +1,15 @@
 package io.viewstamp.simulator.disk;
 
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.simulator.disk.StorageWorkload.Reopened;
 import io.viewstamp.storage.StoredGroup.Condition;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -73,69 +73,69 @@ class StorageCrashTest {
     }
 
     @ParameterizedTest
-@MethodSource("listSeeds")
-void opensAfterAPartialCheckpointHasFilledTheDisk(long seed) throws IOException {
-StorageWorkload workload = createFinishedWorkload(seed);
-workload.disk.setCapacityBytes(workload.disk.getUsedBytes() + 100_000);
-workload.writeUnnamedCheckpoint(200_000);
-assertThat(workload.failures).singleElement().asString().contains("No space");
-assertOpensWithoutFreeSpace(workload);
-}
+    @MethodSource("listSeeds")
+    void opensAfterAPartialCheckpointHasFilledTheDisk(long seed) throws IOException {
+        StorageWorkload workload = createFinishedWorkload(seed);
+        workload.disk.setCapacityBytes(workload.disk.getUsedBytes() + 100_000);
+        workload.writeUnnamedCheckpoint(200_000);
+        assertThat(workload.failures).singleElement().asString().contains("No space");
+        assertOpensWithoutFreeSpace(workload);
+    }
 
-@Test
-void opensAfterSpareSegmentsHaveFilledTheDisk() throws IOException {
-StorageWorkload workload = new StorageWorkload(0, 0);
-workload.start(workload.disk.mount());
-workload.createSpareSegments();
-assertOpensWithoutFreeSpace(workload);
-}
+    @Test
+    void opensAfterSpareSegmentsHaveFilledTheDisk() throws IOException {
+        StorageWorkload workload = new StorageWorkload(0, 0);
+        workload.start(workload.disk.mount());
+        workload.createSpareSegments();
+        assertOpensWithoutFreeSpace(workload);
+    }
 
-private static void assertOpensWithoutFreeSpace(StorageWorkload workload) throws IOException {
-workload.disk.setCapacityBytes(workload.disk.getUsedBytes());
-assertThat(workload.reopen(workload.disk.mount()).state()).isIn(workload.getAllowedStates());
-}
+    private static void assertOpensWithoutFreeSpace(StorageWorkload workload) throws IOException {
+        workload.disk.setCapacityBytes(workload.disk.getUsedBytes());
+        assertThat(workload.reopen(workload.disk.mount()).state()).isIn(workload.getAllowedStates());
+    }
 
-/** The failed start has freed space, and the power loss changes which of the last frames the next start replays. */
-@ParameterizedTest
-@MethodSource("listSeeds")
-void keepsDurableWritesAfterACrashAFailedStartAndAPowerLoss(long seed) throws IOException {
-for (int skippedCount = 0; ; skippedCount++) {
-StorageWorkload workload = new StorageWorkload(seed, skippedCount);
-workload.start(workload.disk.mount());
-workload.disk.scheduleCrash(skippedCount, () -> {});
-try {
-workload.runSteps(STEP_COUNT);
-return;
-} catch (SimulatedCrash expected) {
-workload.disk.setFull(true);
-assertThatThrownBy(() -> workload.reopen(workload.disk.mount())).hasMessageContaining("No space");
-workload.disk.setFull(false);
-workload.disk.losePower();
-checkRestarts(workload, Condition.UNVERIFIED);
-}
-}
-}
+    /** The failed start has freed space, and the power loss changes which of the last frames the next start replays. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsDurableWritesAfterACrashAFailedStartAndAPowerLoss(long seed) throws IOException {
+        for (int skippedCount = 0; ; skippedCount++) {
+            StorageWorkload workload = new StorageWorkload(seed, skippedCount);
+            workload.start(workload.disk.mount());
+            workload.disk.scheduleCrash(skippedCount, () -> {});
+            try {
+                workload.runSteps(STEP_COUNT);
+                return;
+            } catch (SimulatedCrash expected) {
+                workload.disk.setFull(true);
+                assertThatThrownBy(() -> workload.reopen(workload.disk.mount())).hasMessageContaining("No space");
+                workload.disk.setFull(false);
+                workload.disk.losePower();
+                checkRestarts(workload, Condition.UNVERIFIED);
+            }
+        }
+    }
 
-@Test
-void unreadableLastFrameIsNoTornTail() throws IOException {
-StorageWorkload workload = new StorageWorkload(0, 0);
-workload.start(workload.disk.mount());
-workload.createSpareSegments();
-workload.putNodeRecord("key", "acknowledged");
-workload.runAllTasks();
-workload.disk.losePower();
-for (String name : workload.disk.listFiles()) {
-workload.disk.editFile(name, content -> {
-int position = new String(content, StandardCharsets.ISO_8859_1).indexOf("acknowledged");
-if (position >= 0) {
-workload.disk.markUnreadable(name, position);
-}
-});
-}
-assertThat(workload.reopen(workload.disk.mount()).conditions()).containsExactly(Condition.CORRUPT);
-}
+    @Test
+    void unreadableLastFrameIsNoTornTail() throws IOException {
+        StorageWorkload workload = new StorageWorkload(0, 0);
+        workload.start(workload.disk.mount());
+        workload.createSpareSegments();
+        workload.putNodeRecord("key", "acknowledged");
+        workload.runAllTasks();
+        workload.disk.losePower();
+        for (String name : workload.disk.listFiles()) {
+            workload.disk.editFile(name, content -> {
+                int position = new String(content, StandardCharsets.ISO_8859_1).indexOf("acknowledged");
+                if (position >= 0) {
+                    workload.disk.markUnreadable(name, position);
+                }
+            });
+        }
+        assertThat(workload.reopen(workload.disk.mount()).conditions()).containsExactly(Condition.CORRUPT);
+    }
 
-/** What a start returns is a prefix of the writes, and is durable although it may come from the page cache. */
+    /** What a start returns is a prefix of the writes, and is durable although it may come from the page cache. */
     private static void checkRestarts(StorageWorkload workload, Condition expected) throws IOException {
         Reopened first = workload.reopen(workload.disk.mount());
         assertThat(first.state()).isIn(workload.getAllowedStates());
@@ -161,7 +161,7 @@ assertThat(workload.reopen(workload.disk.mount()).conditions()).containsExactly(
             for (int position = 9; position < original.getSizeBytes(name); position += 64) {
                 int damagedPosition = position;
                 lossCount += checkDamage(seed, disk -> disk.flipBit(name, damagedPosition));
-lossCount += checkDamage(seed, disk -> disk.markUnreadable(name, damagedPosition));
+                lossCount += checkDamage(seed, disk -> disk.markUnreadable(name, damagedPosition));
                 lossCount += checkDamage(seed, disk -> disk.truncateFile(name, damagedPosition));
             }
         }

@@ -24,7 +24,7 @@ final class StorageWorkload implements StorageListener {
 
     private static final long TEMPORARY_GROUP_ID = 100;
 
-final SimulatedDisk disk;
+    final SimulatedDisk disk;
     final List<Exception> failures = new ArrayList<>();
 
     private final SplittableRandom random;
@@ -137,25 +137,29 @@ final SimulatedDisk disk;
     }
 
     /** Writes a checkpoint of a new group, which no record names. */
-void writeUnnamedCheckpoint(int sizeBytes) {
-storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add).writeCheckpoint(1, output -> {
-for (int index = 0; index < sizeBytes; index++) {
-output.write(index);
-}
-}, () -> {});
-runAllTasks();
-}
+    void writeUnnamedCheckpoint(int sizeBytes) {
+        storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add)
+                .writeCheckpoint(
+                        1,
+                        output -> {
+                            for (int index = 0; index < sizeBytes; index++) {
+                                output.write(index);
+                            }
+                        },
+                        () -> {});
+        runAllTasks();
+    }
 
-/** Fills several segments and then frees all but the last, so that some become spare. */
-void createSpareSegments() {
-handles.put(TEMPORARY_GROUP_ID, storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add));
-rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v".repeat(5 * OPTIONS.segmentSizeBytes())), 0));
-finishWrites();
-rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v"), 0));
-finishWrites();
-}
+    /** Fills several segments and then frees all but the last, so that some become spare. */
+    void createSpareSegments() {
+        handles.put(TEMPORARY_GROUP_ID, storage.openGroup(TEMPORARY_GROUP_ID, groupTasks::add));
+        rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v".repeat(5 * OPTIONS.segmentSizeBytes())), 0));
+        finishWrites();
+        rewriteGroup(TEMPORARY_GROUP_ID, new Group("", 0, "", List.of("v"), 0));
+        finishWrites();
+    }
 
-void runAllTasks() {
+    void runAllTasks() {
         while (!walTasks.isEmpty() || !backgroundTasks.isEmpty() || !groupTasks.isEmpty()) {
             List.of(walTasks, backgroundTasks, groupTasks).forEach(StorageWorkload::runTask);
         }
