@@ -24,6 +24,9 @@ time, so `TimeSlicerTest` and the benchmark are what exercise the yield.
 "After" includes the bounded sort below. The queue is still quadratic: keys have no index by create revision, and one
 would cost memory for every key. Native elections are linear.
 
+`QueueIndex` later removed the scan. It indexes only prefixes of at least 64 ephemeral keys on which this read has occurred, so
+other keys cost nothing, and it also serves the recipes inside etcd's clients.
+
 ## Paging at a past revision
 
 Every page scanned all later changes and sorted those in its range. `list` reads each page after the first at a past

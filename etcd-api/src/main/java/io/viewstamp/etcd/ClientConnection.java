@@ -100,16 +100,21 @@ final class ClientConnection extends ChannelDuplexHandler {
         return isStalled;
     }
 
-    /** Closes the connection with a frame that gRPC clients report as RESOURCE_EXHAUSTED with {@code reason}. */
+    /**
+     * Sends a frame that gRPC clients report as RESOURCE_EXHAUSTED with {@code reason}. The connection stays open, because
+     * a reset could overtake the frame.
+     */
     void refuseConnection(String reason) {
         Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
         ChannelHandlerContext context = channel.pipeline().context(handler);
-        handler.goAway(
-                context,
-                0,
-                Http2Error.ENHANCE_YOUR_CALM.code(),
-                Unpooled.copiedBuffer(reason, UTF_8),
-                context.newPromise());
+        handler.encoder()
+                .frameWriter()
+                .writeGoAway(
+                        context,
+                        0,
+                        Http2Error.ENHANCE_YOUR_CALM.code(),
+                        Unpooled.copiedBuffer(reason, UTF_8),
+                        context.newPromise());
         context.flush();
     }
 

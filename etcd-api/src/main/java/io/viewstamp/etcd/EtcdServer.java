@@ -32,6 +32,10 @@ public final class EtcdServer implements AutoCloseable {
     /** At INFO, gRPC prints a stack trace for each client that does not speak HTTP/2. The field keeps the level. */
     private static final java.util.logging.Logger GRPC_LOG = java.util.logging.Logger.getLogger("io.grpc");
 
+    /** Prints a stack trace for each response that a closed connection discards. */
+    private static final java.util.logging.Logger STREAM_LOG =
+            java.util.logging.Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
     private static final ThreadLocal<LoopConnections> LOOP_CONNECTIONS = new ThreadLocal<>();
 
     /** The epoll transport accepts one connection per iteration, too few on a busy loop; see journal/failover.md. */
@@ -44,6 +48,7 @@ public final class EtcdServer implements AutoCloseable {
 
     private EtcdServer(EtcdOptions options) {
         GRPC_LOG.setLevel(Level.WARNING);
+        STREAM_LOG.setLevel(Level.SEVERE);
         connections = new AcceptedConnections(options, LOOP_CONNECTIONS::get);
         BufferBudget budget = new BufferBudget(options.bufferBudget());
         acceptorLoop = createLoops(1, options.nodeName() + "-etcd-accept");

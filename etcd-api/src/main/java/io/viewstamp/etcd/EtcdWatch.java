@@ -12,6 +12,7 @@ import io.viewstamp.etcd.BufferBudget.Reservation;
 import io.viewstamp.etcd.RevisionAssembler.Batch;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Event;
+import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;
@@ -91,13 +92,28 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
                 .setWithPrevious(request.getPrevKv())
                 .setExcludePuts(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_PUT))
                 .setExcludeDeletes(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_DELETE));
-        return stream.keyspace.watch(watch, this).thenApply(opened -> {
+        CompletableFuture<Watch> opening = completeRevision < 0
+                ? new IdleWatchResumption(stream.keyspace, watch, this, this::addRecoveredPut).openWatch()
+                : stream.keyspace.watch(watch, this);
+        return opening.thenApply(opened -> {
             nativeWatch = opened;
             if (isClosed) {
                 opened.close();
             }
             return opened;
         });
+    }
+
+    /** Holds the event until the {@code created} response has been sent. */
+    private void addRecoveredPut(KeyValue keyValue) {
+        WatchResponse response = WatchResponse.newBuilder()
+                .addEvents(Event.newBuilder().setKeyValue(keyValue))
+                .setCompleteRevision(keyValue.getModRevision())
+                .setRevision(keyValue.getModRevision())
+                .build();
+        heldResponses.add(new Batch(response));
+        heldBytes += response.getSerializedSize();
+        reservation.resizeOrThrow(getRetainedBytes());
     }
 
     void close() {
@@ -137,6 +153,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
             stream.sendResponse(stream.createResponse(id, response.getRevision())
                     .setCreated(true)
                     .build());
+            sendHeldResponses();
             return;
         }
         long barrierRevision = stream.getBarrierRevision();

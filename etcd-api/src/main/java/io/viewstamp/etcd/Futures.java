@@ -38,7 +38,7 @@ final class Futures {
         return unwrapError(error) instanceof ViewstampException failure && failure.getCode() == code;
     }
 
-    private static Throwable unwrapError(Throwable error) {
+    static Throwable unwrapError(Throwable error) {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
     }
 }

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.RangeRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys as one request sees them: the current ones with their pending changes or, after {@link #freeze}, a snapshot. */
@@ -33,6 +35,12 @@ final class KeyReader {
 
     long getRevision() {
         return frozen == null ? keys.getPendingRevision() : frozen.revision();
+    }
+
+    /** See {@link QueueIndex#findFirstRecords}. */
+    @Nullable
+    List<byte[]> findQueueRecords(RangeRequest request) {
+        return frozen == null ? keys.queues.findFirstRecords(request) : null;
     }
 
     long getOldestReadRevision() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyStore {
     final KeyTree tree = new KeyTree();
     final History history = new History(tree);
+    final DeletionSummary deletions = new DeletionSummary();
+    final QueueIndex queues = new QueueIndex(tree);
     final HistoryIndex historyIndex = new HistoryIndex(history);
 
     /** Never frozen. */
@@ -121,6 +123,7 @@ final class KeyStore {
     /** Deletes the key of a current record. */
     void delete(byte[] record) {
         addPendingChange(record, true);
+        deletions.addDeletion(record, revision + 1, compactRevision);
         removeRecord(record);
     }
 
@@ -152,6 +155,7 @@ final class KeyStore {
             heapBytes -= HeapSizes.estimateRecord(removed);
             long sessionId = Records.getSessionId(removed);
             if (sessionId != 0) {
+                queues.removeEphemeralRecord(removed);
                 TreeSet<ByteString> keys = sessionKeys.get(sessionId);
                 keys.remove(Records.getKey(removed));
                 if (keys.isEmpty()) {
@@ -164,6 +168,7 @@ final class KeyStore {
             heapBytes += HeapSizes.estimateRecord(added);
             long sessionId = Records.getSessionId(added);
             if (sessionId != 0) {
+                queues.addEphemeralRecord(added);
                 sessionKeys
                         .computeIfAbsent(sessionId, _ -> new TreeSet<>(ByteString.unsignedLexicographicalComparator()))
                         .add(Records.getKey(added));

@@ -46,6 +46,7 @@ final class NamespaceSnapshot implements Snapshot {
                 .setQuotaBytes(state.quotaBytes);
         headerEncoder = state.sessions
                 .captureState()
+                .andThen(state.keys.deletions.captureState())
                 .andThen(state.elections.captureState())
                 .andThen(state.shardSets.captureState());
         state.clients.captureState(builder);
@@ -119,6 +120,7 @@ final class NamespaceSnapshot implements Snapshot {
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
         try {
+            state.keys.deletions.restoreState(header);
             state.sessions.restoreState(header);
             state.elections.restoreState(header, state.sessions);
             state.shardSets.restoreState(header, state.sessions);

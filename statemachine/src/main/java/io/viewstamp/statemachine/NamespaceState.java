@@ -135,6 +135,9 @@ final class NamespaceState {
         }
         featureLevel = Math.max(featureLevel, level);
         if (hasFeatureLevel(2)) {
+            keys.deletions.startRecording(keys.getRevision() + 1);
+        }
+        if (hasFeatureLevel(2)) {
             shardSets.enableManagedSets();
         }
     }
@@ -257,7 +260,10 @@ final class NamespaceState {
                         () -> new RangeDeletion(keys, command.getDeleteRange(), new ResponseLimit(settings)),
                         result::setDeleteRange);
             case TXN -> advanceTask(() -> new Transaction(this, keys.liveReader, command.getTxn()), result::setTxn);
-            case COMPACT -> keys.compact(command.getCompact().getRevision());
+            case COMPACT -> {
+                keys.compact(command.getCompact().getRevision());
+                keys.deletions.discardBefore(keys.getCompactRevision());
+            }
             case REGISTER_CLIENT -> {
                 clients.register(opNumber, settings);
                 result.setClientId(opNumber);
@@ -402,6 +408,7 @@ final class NamespaceState {
     private void advanceRevisionTo(long minRevision) {
         long revision = Math.max(keys.getRevision(), minRevision);
         keys.setRevisions(revision, revision);
+        keys.deletions.discardBefore(revision);
     }
 
     private static Response toResponse(RequestException exception) {

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a range. */
@@ -14,6 +15,9 @@ final class RangeRead implements ResumableTask<RangeResponse> {
     /** Null for a page in key order. */
     private final @Nullable PageSorter sorter;
 
+    /** The sorter has got its records from the {@link QueueIndex}. */
+    private boolean isIndexed;
+
     RangeRead(KeyReader reader, RangeRequest request, ResponseLimit limit) {
         this.request = request;
         this.limit = limit;
@@ -21,6 +25,11 @@ final class RangeRead implements ResumableTask<RangeResponse> {
                 KeyRange.of(request.getKey(), request.getRangeEnd()), request.getRevision(), request.getDescending());
         this.response = RangeResponse.newBuilder().setRevision(reader.getRevision());
         this.sorter = request.getSortTarget() == RangeRequest.SortTarget.KEY ? null : new PageSorter(request, limit);
+        List<byte[]> queueRecords = reader.findQueueRecords(request);
+        if (sorter != null && queueRecords != null) {
+            isIndexed = true;
+            queueRecords.forEach(sorter::addRecord);
+        }
     }
 
     @Override
@@ -40,7 +49,7 @@ final class RangeRead implements ResumableTask<RangeResponse> {
     /** Returns true at the end of the range or of the page. */
     private boolean scanRecords(WorkBudget budget) {
         while (!budget.isExhausted()) {
-            byte[] record = view.pollRecord();
+            byte[] record = isIndexed ? null : view.pollRecord();
             if (record == null) {
                 return true;
             }

@@ -408,7 +408,10 @@ final class Watches {
 
         private void checkNotCompacted() {
             if (nextRevision < keys.getCompactRevision()) {
-                throw keys.newCompactedException(nextRevision);
+                KeyRange range = KeyRange.of(request.getKey(), request.getRangeEnd());
+                throw new RequestException(keys.newCompactedException(nextRevision).getFailure().toBuilder()
+                        .setCompactedChanges(keys.deletions.describeRange(range, keys.getCompactRevision()))
+                        .build());
             }
         }
 

@@ -307,6 +307,61 @@ class EtcdProtocolTest {
     }
 
     @Test
+    void idleWatchResumesAfterAutomaticCompactionUnlessItHasMissedAnEvent() {
+        Namespace keys = getNativeNamespace();
+        keys.put("deleted/a", "");
+        keys.put("lock/holder", "");
+        long startRevision = keys.put("config/a", "initial");
+        keys.put("changed/a", "");
+        keys.delete("deleted/a");
+        keys.put("temporary", "");
+        keys.delete("temporary");
+        Polling.waitUntil("an automatic compaction", BlockingEtcdClient.TIMEOUT, () -> {
+            client.put("other", LARGE_VALUE);
+            keys.delete("other");
+            return keys.getInfo().getCompactRevision() > startRevision + 4;
+        });
+        keys.delete("lock/holder");
+        keys.put("absent", "");
+        keys.put("config/b", "");
+
+        assertThat(resumeWatch("lock/holder", "", startRevision, 1)).containsExactly("DELETE lock/holder");
+        assertThat(resumeWatch("lock/", "lock0", startRevision, 1)).containsExactly("DELETE lock/holder");
+        assertThat(resumeWatch("absent", "", startRevision, 1)).containsExactly("PUT absent");
+        assertThat(resumeWatch("config/", "config0", startRevision, 2)).containsExactly("PUT config/a", "PUT config/b");
+        assertThat(resumeWatch("changed/", "changed0", startRevision, 1)).containsExactly("compacted");
+        assertThat(resumeWatch("deleted/", "deleted0", startRevision, 1)).containsExactly("compacted");
+        assertThat(resumeWatch("temporary", "", startRevision, 1)).containsExactly("compacted");
+        client.call(
+                EtcdMethods.COMPACT,
+                Etcd.CompactionRequest.newBuilder()
+                        .setRevision(keys.put("other", ""))
+                        .build());
+        assertThat(resumeWatch("unused", "", startRevision, 1)).containsExactly("compacted");
+    }
+
+    private List<String> resumeWatch(String key, String rangeEnd, long startRevision, int eventCount) {
+        try (WatchStream stream = client.openWatchStream()) {
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder()
+                    .setKey(toBytes(key))
+                    .setRangeEnd(toBytes(rangeEnd))
+                    .setStartRevision(startRevision));
+            assertThat(stream.takeResponse().getCreated()).isTrue();
+            List<String> events = new ArrayList<>();
+            while (events.size() < eventCount) {
+                Etcd.WatchResponse response = stream.takeResponse();
+                if (response.getCompactRevision() > 0) {
+                    return List.of("compacted");
+                }
+                response.getEventsList()
+                        .forEach(event -> events.add(
+                                event.getType() + " " + event.getKv().getKey().toStringUtf8()));
+            }
+            return events;
+        }
+    }
+
+    @Test
     void stoppingNodeEndsStreamsAndWaitsWithRetryableError() {
         client.call(EtcdMethods.LOCK, createLockRequest(client.grantLease(60)));
         long lease = client.grantLease(60);
