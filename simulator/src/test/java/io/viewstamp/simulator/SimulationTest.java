@@ -33,6 +33,12 @@ class SimulationTest {
                     "client.CAS.OK",
                     "client.LEAD.OK",
                     "client.WATCH_EVENT.OK",
+                    "shards.replaced",
+                    "shards.stuck_worker",
+                    "shards.acquire_failed",
+                    "shards.EVICT.OK",
+                    "shards.PIN.OK",
+                    "shards.RESIZE.OK",
                     "admin.MOVE_NAMESPACE.OK"
                 })
                 .allMatch(name -> coverage.path(name).asLong() > 0);

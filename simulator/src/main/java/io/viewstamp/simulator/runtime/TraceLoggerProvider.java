@@ -39,7 +39,7 @@ public final class TraceLoggerProvider extends NOP_FallbackServiceProvider {
             }
             if (level.toInt() >= Level.WARN.toInt()
                     && cause instanceof RuntimeException
-                    && !(cause instanceof ViewstampException)) {
+                    && !(cause instanceof ViewstampException || cause instanceof InjectedListenerException)) {
                 scheduler.reportFailure(cause);
             }
         }

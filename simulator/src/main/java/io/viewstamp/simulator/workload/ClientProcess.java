@@ -24,6 +24,7 @@ final class ClientProcess {
     final ViewstampClient client;
 
     private final SimulatedClientRuntime runtime;
+    private long callbackDelayEndNanos = Long.MIN_VALUE;
 
     ClientProcess(Cluster cluster, String host, Duration timeout, SplittableRandom random) {
         this.random = random;
@@ -36,8 +37,21 @@ final class ClientProcess {
                 .timeout(timeout)
                 .environment(runtime, runtime)
                 .random(random.split())
-                .directExecutor()
+                .callbackExecutor(this::runCallback)
                 .build();
+    }
+
+    /** Makes the application slow: callbacks that become due in this period finish late, while the client runs on. */
+    void delayCallbacks(long durationNanos) {
+        callbackDelayEndNanos = scheduler.getNowNanos() + durationNanos;
+    }
+
+    private void runCallback(Runnable callback) {
+        if (scheduler.getNowNanos() < callbackDelayEndNanos) {
+            scheduleTask(50, 3000, callback);
+        } else {
+            callback.run();
+        }
     }
 
     /** Runs {@code task} in the process after a random delay, unless the process has ended. */

@@ -32,6 +32,7 @@ public final class Workload {
     private final Administrator administrator;
     private final List<String> namespaces;
     private final List<String> workerHosts;
+    private final ShardWorkload shards;
     private final List<Worker> workers = new ArrayList<>();
     private final Set<String> missingReads = new TreeSet<>();
     private int workerCount;
@@ -49,6 +50,12 @@ public final class Workload {
                 cluster.getMonitor());
         namespaces = createNames("ns", random.nextInt(1, 4));
         workerHosts = createNames("w", random.nextInt(2, 5));
+        shards = new ShardWorkload(
+                cluster,
+                namespaces.getFirst(),
+                workerHosts,
+                new ClientProcess(cluster, ADMIN_HOST, ADMIN_TIMEOUT, random.split()),
+                recorder);
     }
 
     private static List<String> createNames(String prefix, int count) {
@@ -95,6 +102,7 @@ public final class Workload {
         workerHosts.forEach(host -> workers.add(startWorker(host)));
         faultsActive = true;
         administrator.start();
+        shards.start();
         sampleLeadership();
         probeNamespaces();
         scheduleWorkerFault();
@@ -116,10 +124,12 @@ public final class Workload {
     /** Also samples paused workers, whose application threads could run before their I/O thread does. */
     private void sampleLeadership() {
         workers.forEach(Worker::sampleLeadership);
+        shards.sampleOwnership();
         scheduler.schedule(SAMPLE_INTERVAL_NANOS, this::sampleLeadership);
     }
 
     private void probeNamespaces() {
+        shards.readStatus();
         if (progressStartNanos >= 0) {
             workers.forEach(worker -> worker.probeNamespaces(progressStartNanos));
         }
@@ -164,6 +174,7 @@ public final class Workload {
     public void stopFaults() {
         faultsActive = false;
         administrator.stop();
+        shards.stopFaults();
         administrator.createNamespace(FINAL_NAMESPACE, 3);
     }
 
@@ -200,6 +211,7 @@ public final class Workload {
     public List<String> listMissingRecovery() {
         List<String> missing = listMissingProgress();
         missing.addAll(listMissingCreations(List.of(FINAL_NAMESPACE)));
+        missing.addAll(shards.listMissingConvergence());
         if (administrator.isResuming()) {
             missing.add("the resumption of a removed node");
         }
@@ -214,6 +226,7 @@ public final class Workload {
     public void startFinalReads() {
         workers.forEach(worker -> worker.terminate(true));
         workers.clear();
+        shards.terminate();
         ClientProcess reader = new ClientProcess(cluster, ADMIN_HOST, Duration.ofSeconds(5), random.split());
         for (String namespace : namespaces) {
             KeyActor actor = new KeyActor(reader, "reader", reader.client.getNamespace(namespace), recorder);

@@ -1,0 +1,235 @@
+package io.viewstamp.simulator.workload;
+
+import io.viewstamp.client.ShardSetOverview;
+import static io.viewstamp.simulator.runtime.Randomness.drawElement;
+import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
+
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ShardOwner;
+import io.viewstamp.client.ShardOwners;
+import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetStatus;
+import io.viewstamp.simulator.cluster.Cluster;
+import io.viewstamp.simulator.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard set whose workers are deployed, crash, fail and hang while an operator changes it. The history shows whether
+ * a shard had two owners; {@link #listMissingConvergence} shows whether the set has settled after the faults.
+ */
+final class ShardWorkload {
+    static final String SHARD_SET = "managed";
+    static final int INITIAL_SHARD_COUNT = 5;
+    static final int MAX_SHARD_COUNT = 8;
+
+    private enum Event {
+        DEPLOY,
+        RESTART,
+        CRASH,
+        PAUSE,
+        FAILING_ACQUISITIONS,
+        SLOW_RELEASE,
+        RESIZE,
+        MOVE,
+        PIN,
+        UNPIN,
+        DRAIN,
+        EVICT
+    }
+
+    final String namespace;
+
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final Recorder recorder;
+
+    /** Each is also the instance id of its processes. */
+    private final List<String> hosts;
+
+    private final ClientProcess operator;
+    private final Namespace operatorNamespace;
+    private final List<ShardProcess> startedProcesses = new ArrayList<>();
+    private final List<ShardProcess> runningProcesses = new ArrayList<>();
+    private @Nullable ShardOwners observedOwners;
+    private @Nullable ShardSetStatus status;
+    private boolean faultsActive = true;
+
+    ShardWorkload(Cluster cluster, String namespace, List<String> hosts, ClientProcess operator, Recorder recorder) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.random = operator.random.split();
+        this.namespace = namespace;
+        this.hosts = hosts;
+        this.operator = operator;
+        this.operatorNamespace = operator.client.getNamespace(namespace);
+        this.recorder = recorder;
+    }
+
+    void start() {
+        hosts.forEach(this::startProcess);
+        operator.retryCall(
+                () -> operatorNamespace.observeShardSetAsync(SHARD_SET, owners -> observedOwners = owners), _ -> {});
+        scheduleEvent();
+    }
+
+    private void startProcess(String host) {
+        ShardProcess started = new ShardProcess(
+                this,
+                new ClientProcess(cluster, host, Duration.ofSeconds(3), random.split()),
+                host,
+                host + ".shards" + startedProcesses.size(),
+                recorder);
+        startedProcesses.add(started);
+        runningProcesses.add(started);
+        started.openSession();
+    }
+
+    /** Ends a process and, like a supervisor, starts another if it was the last of its instance. */
+    void terminateProcess(ShardProcess terminated) {
+        terminated.process.process.terminate(random.nextBoolean());
+        runningProcesses.remove(terminated);
+        operator.scheduleTask(1, 1500, () -> {
+            if (runningProcesses.stream().noneMatch(running -> running.instanceId.equals(terminated.instanceId))) {
+                startProcess(terminated.instanceId);
+            }
+        });
+    }
+
+    /** Returns true if the first join of another process of the instance may have followed that of {@code replaced}. */
+    boolean hasPossibleSuccessor(ShardProcess replaced) {
+        return startedProcesses.stream()
+                .anyMatch(other -> !other.equals(replaced)
+                        && other.instanceId.equals(replaced.instanceId)
+                        && other.joinNanos >= replaced.startNanos);
+    }
+
+    private void scheduleEvent() {
+        operator.scheduleTask(50, 1000, () -> {
+            if (faultsActive) {
+                if (!runningProcesses.isEmpty()) {
+                    runEvent(drawElement(random, List.of(Event.values())), drawElement(random, runningProcesses));
+                }
+                scheduleEvent();
+            }
+        });
+    }
+
+    private void runEvent(Event event, ShardProcess target) {
+        scheduler.printTrace("SHARDS " + event + " " + target.name);
+        ShardSetAdmin admin = operatorNamespace.getShardSetAdmin(SHARD_SET);
+        int shard = random.nextInt(INITIAL_SHARD_COUNT);
+        long durationNanos = drawMillisAsNanos(random, 500, 5000);
+        switch (event) {
+            case DEPLOY -> startProcess(target.instanceId);
+            case RESTART -> target.process.scheduleTask(1, 2, target::stop);
+            case CRASH -> terminateProcess(target);
+            case PAUSE -> target.process.process.pause(durationNanos);
+            case FAILING_ACQUISITIONS -> target.failureEndNanos = scheduler.getNowNanos() + durationNanos;
+            case SLOW_RELEASE -> {
+target.process.delayCallbacks(durationNanos);
+runEvent(drawElement(random, List.of(Event.DEPLOY, Event.RESTART, Event.DRAIN, Event.RESIZE)), target);
+}
+            case RESIZE -> countSuccess(event, admin.resizeAsync(random.nextInt(1, MAX_SHARD_COUNT + 1)));
+            case MOVE -> countSuccess(event, admin.moveShardAsync(shard, target.instanceId));
+            case PIN -> countSuccess(event, admin.pinShardAsync(shard, target.instanceId));
+            case UNPIN -> countSuccess(event, admin.unpinShardAsync(shard));
+            case EVICT -> countSuccess(event, admin.evictWorkerAsync(target.instanceId));
+            case DRAIN -> {
+                countSuccess(event, admin.drainWorkerAsync(target.instanceId));
+                operator.scheduleTask(
+                        100, 5000, () -> operator.ignoreOutcome(admin.resumeWorkerAsync(target.instanceId)));
+            }
+        }
+    }
+
+    private void countSuccess(Event event, CompletableFuture<Long> command) {
+        operator.onCompletion(command, _ -> scheduler.incrementCounter("shards." + event + ".OK"), _ -> {});
+    }
+
+    void sampleOwnership() {
+        runningProcesses.forEach(ShardProcess::sampleOwnership);
+    }
+
+    void readStatus() {
+        if (faultsActive) {
+            operator.onCompletion(operatorNamespace.listShardSetsAsync(), this::countStuckWorkers, _ -> {});
+        } else {
+            operator.onCompletion(operatorNamespace.getShardSetStatusAsync(SHARD_SET), read -> status = read, _ -> {});
+        }
+    }
+
+    private void countStuckWorkers(List<ShardSetOverview> shardSets) {
+        if (shardSets.stream().anyMatch(shardSet -> shardSet.stuckMemberCount() > 0)) {
+            scheduler.incrementCounter("shards.stuck_worker");
+        }
+    }
+
+    void stopFaults() {
+        faultsActive = false;
+    }
+
+    void terminate() {
+        operator.process.terminate(true);
+        runningProcesses.forEach(running -> running.process.process.terminate(true));
+        runningProcesses.clear();
+    }
+
+    /** Describes where the set's status, its workers and its observer disagree, or a shard is not where it belongs. */
+    List<String> listMissingConvergence() {
+        if (status == null
+                || observedOwners == null
+                || observedOwners.getShardCount() != status.shards().size()) {
+            return List.of("an observed shard count equal to that of status=" + status);
+        }
+        List<String> missing = new ArrayList<>();
+        if (runningProcesses.size() != hosts.size()
+                || status.workers().stream().filter(ShardWorkload::isSettled).count() != hosts.size()) {
+            missing.add("one working process per instance; workers=" + status.workers());
+        }
+        for (ShardSetStatus.Shard shard : status.shards()) {
+            long workingToken = runningProcesses.stream()
+                    .mapToLong(running -> running.getWorkingToken(shard.index()))
+                    .sum();
+            long observedToken = observedOwners
+                    .getOwner(shard.index())
+                    .map(ShardOwner::token)
+                    .orElse(0L);
+            if (workingToken != shard.token() || observedToken != shard.token() || !isPlaced(shard, status.workers())) {
+                missing.add("the convergence of " + shard + " with workingToken=" + workingToken + " and observedToken="
+                        + observedToken);
+            }
+        }
+        return missing;
+    }
+
+    private static boolean isSettled(ShardSetStatus.Worker worker) {
+        return switch (worker.state()) {
+            case ACTIVE, DRAINED, BACKING_OFF -> true;
+            case STUCK, LEAVING, REPLACED, ABSENT, UNKNOWN -> false;
+        };
+    }
+
+    private boolean isPlaced(ShardSetStatus.Shard shard, List<ShardSetStatus.Worker> workers) {
+        if (shard.state() == ShardSetStatus.ShardState.UNOWNED) {
+            return workers.stream().noneMatch(worker -> canReceive(worker, shard));
+        }
+        return shard.state() == ShardSetStatus.ShardState.OWNED
+                && (shard.pinnedWorker().equals(shard.owner())
+                        || shard.pinnedWorker()
+                                .filter(worker -> canReceive(worker, shard))
+                                .isEmpty());
+    }
+
+    private boolean canReceive(ShardSetStatus.Worker worker, ShardSetStatus.Shard shard) {
+        return !worker.drained()
+                && worker.ownedShardCount() < worker.maxShards().orElse(Integer.MAX_VALUE)
+                && runningProcesses.stream()
+                        .anyMatch(running -> running.name.equals(worker.name()) && running.acceptsShard(shard.index()));
+    }
+}
