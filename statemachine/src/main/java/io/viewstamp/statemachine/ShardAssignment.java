@@ -63,6 +63,7 @@ final class ShardAssignment {
     }
 
     void removeWorker(Worker worker) {
+        setAvailabilityWithoutMoves(worker, Worker.Availability.UNAVAILABLE);
         forEachShard(worker.shards.copyIndexes(), shard -> assign(shard, null));
         forEachShard(worker.pinnedShards.toIntArray(), shard -> setPinnedWorker(shard, null));
         forEachShard(worker.formerShards.toIntArray(), shard -> removeFormerWorker(shard, worker));
@@ -79,7 +80,7 @@ final class ShardAssignment {
                 assign(shard, null);
             }
         });
-        enforceMaximum(worker);
+        returnPinnedShards(worker);
     }
 
     private void enforceMaximum(Worker worker) {
@@ -89,9 +90,7 @@ final class ShardAssignment {
     }
 
     void setAvailabilityWithoutMoves(Worker worker, Worker.Availability availability) {
-        ranking.unrank(worker);
-        worker.availability = availability;
-        ranking.rank(worker);
+        ranking.updateWorker(worker, () -> worker.availability = availability);
     }
 
     void setAvailability(Worker worker, Worker.Availability availability) {
@@ -127,11 +126,13 @@ final class ShardAssignment {
     }
 
     private void returnPinnedShards(Worker worker) {
-        forEachShard(worker.pinnedShards.toIntArray(), shard -> {
-            if (worker.accepts(shard)) {
-                assign(shard, worker);
-            }
-        });
+        if (worker.availability.isAtLeast(Worker.Availability.PROBATION)) {
+            forEachShard(worker.pinnedShards.toIntArray(), shard -> {
+                if (worker.accepts(shard) && shard.index < shardCount) {
+                    assign(shard, worker);
+                }
+            });
+        }
         enforceMaximum(worker);
     }
 
@@ -246,12 +247,17 @@ final class ShardAssignment {
     }
 
     void setPinnedWorker(Shard shard, @Nullable Worker worker) {
-        if (shard.pinnedWorker != null) {
-            shard.pinnedWorker.pinnedShards.remove(shard.index);
-        }
+        Worker formerWorker = shard.pinnedWorker;
         updateShard(shard, () -> shard.pinnedWorker = worker);
         if (worker != null) {
             worker.pinnedShards.add(shard.index);
+        }
+        if (formerWorker != null && !formerWorker.equals(worker)) {
+            formerWorker.pinnedShards.remove(shard.index);
+            // A worker that has rejoined with a lower maximum can have more pins than room.
+            if (formerWorker.pinnedShards.size() >= formerWorker.capacity.maxShards()) {
+                returnPinnedShards(formerWorker);
+            }
         }
     }
 
@@ -274,11 +280,18 @@ final class ShardAssignment {
         if (shard.isAssignedTo(worker)) {
             return;
         }
-        updateShard(shard, () -> {
-            shard.assignee = worker;
-            shard.isSettled = false;
-            shard.isMovedByOperator = false;
-        });
+        Worker formerAssignee = shard.assignee;
+        if (formerAssignee != null) {
+            ranking.updateWorker(formerAssignee, () -> formerAssignee.shards.remove(shard));
+            formerAssignee.total.shardCount--;
+        }
+        shard.assignee = worker;
+        shard.isSettled = false;
+        shard.isMovedByOperator = false;
+        if (worker != null) {
+            ranking.updateWorker(worker, () -> worker.shards.add(shard));
+            worker.total.shardCount++;
+        }
         shardsMovedByOperator.remove(shard);
         unassignedIndexes.remove(shard.index);
         unassignedFailedIndexes.remove(shard.index);
@@ -300,21 +313,18 @@ final class ShardAssignment {
         assign(shard, null);
     }
 
-    /** Applies a change to the properties by which the shard and its assignee are sorted. */
+    /** Applies a change to the properties by which the assignee sorts its shards. */
     private void updateShard(Shard shard, Runnable change) {
-        if (shard.assignee != null) {
-            ranking.unrank(shard.assignee);
-            shard.assignee.shards.remove(shard);
-            shard.assignee.total.shardCount--;
-            ranking.rank(shard.assignee);
+        Worker worker = shard.assignee;
+        if (worker == null) {
+            change.run();
+            return;
         }
-        change.run();
-        if (shard.assignee != null) {
-            ranking.unrank(shard.assignee);
-            shard.assignee.shards.add(shard);
-            shard.assignee.total.shardCount++;
-            ranking.rank(shard.assignee);
-        }
+        ranking.updateWorker(worker, () -> {
+            worker.shards.remove(shard);
+            change.run();
+            worker.shards.add(shard);
+        });
     }
 
     private void forEachShard(int[] indexes, Consumer<Shard> action) {

@@ -62,21 +62,21 @@ final class WorkerRanking {
     void addWorker(Worker worker) {
         workers.add(worker);
         retainRange(worker.capacity);
-        rank(worker);
+        addToRanges(worker);
     }
 
     void removeWorker(Worker worker) {
-        unrank(worker);
+        removeFromRanges(worker);
         workers.remove(worker);
         releaseRange(worker.capacity);
     }
 
     void setCapacity(Worker worker, Worker.Capacity capacity) {
         retainRange(capacity);
-        unrank(worker);
+        removeFromRanges(worker);
         releaseRange(worker.capacity);
         worker.capacity = capacity;
-        rank(worker);
+        addToRanges(worker);
     }
 
     private void retainRange(Worker.Capacity capacity) {
@@ -96,15 +96,21 @@ final class WorkerRanking {
         return requireNonNull(ranges.get(acceptedShardCount));
     }
 
-    /** Precedes every change of the worker's shards or availability; {@link #rank} follows it. */
-    void unrank(Worker worker) {
+    /** Applies a change to the worker's shards or availability. */
+    void updateWorker(Worker worker, Runnable change) {
+        removeFromRanges(worker);
+        change.run();
+        addToRanges(worker);
+    }
+
+    private void removeFromRanges(Worker worker) {
         for (IndexRange range : ranges.values()) {
             range.receivers.remove(worker);
             range.donors.remove(worker);
         }
     }
 
-    void rank(Worker worker) {
+    private void addToRanges(Worker worker) {
         ranges.forEach((acceptedShardCount, range) -> rankInRange(worker, acceptedShardCount, range));
     }
 

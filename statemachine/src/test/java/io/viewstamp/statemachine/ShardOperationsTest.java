@@ -126,6 +126,16 @@ class ShardOperationsTest {
     }
 
     @Test
+    void pinnedShardsReturnWhenTheirWorkerHasRoomAgain() {
+        fleet.start(2);
+        IntStream.range(0, 3).forEach(shard -> fleet.manage(createMove(shard, "w0", true)));
+        fleet.start(1, id -> fleet.createJoin(id).setMaxShards(1));
+        TestFleet.Member successor =
+                fleet.start(1, id -> fleet.createJoin(id).setMaxShards(3)).getFirst();
+        assertThat(successor.getShards()).containsExactly(0, 1, 2);
+    }
+
+    @Test
     void drainOutlastsARestartAndResumeReturnsTheShards() {
         TestFleet.Member drained = fleet.start(3).getFirst();
         Map<Integer, String> owners = fleet.getOwners();
