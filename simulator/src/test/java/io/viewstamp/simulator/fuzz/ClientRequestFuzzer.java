@@ -8,7 +8,7 @@ public final class ClientRequestFuzzer {
 
     public static void fuzzerTestOneInput(byte[] data) throws IOException {
         FuzzInput input = new FuzzInput(data);
-        FuzzedNamespace namespace = new FuzzedNamespace();
+        FuzzedNamespace namespace = new FuzzedNamespace(input);
         while (input.hasRemaining()) {
             namespace.runStep(input);
         }

@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.fuzz;
 
+import io.viewstamp.protocol.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.ActivateRequest;
@@ -34,8 +35,10 @@ final class FuzzedNamespace implements ServiceContext, Caller {
     private boolean node = true;
     private boolean writable = true;
     private boolean logFull;
+    private int supportedFeatureLevel;
 
-    FuzzedNamespace() {
+    FuzzedNamespace(FuzzInput input) {
+        supportedFeatureLevel = input.readIndex(4) == 1 ? FeatureLevel.INITIAL : FeatureLevel.CURRENT;
         primary.startServing();
         submitCommand(Command.newBuilder()
                 .setActivate(ActivateRequest.newBuilder().setStartRevision(1).setQuotaBytes(QUOTA_BYTES)));
@@ -50,7 +53,7 @@ final class FuzzedNamespace implements ServiceContext, Caller {
 
     /** Runs one request, or one event of the replica or the connection. */
     void runStep(FuzzInput input) throws IOException {
-        switch (input.readIndex(20)) {
+        switch (input.readIndex(32)) {
             case 0 -> runConfirmations();
             case 1 -> commitEntries();
             case 2 -> advanceTime(input.readIndex(32));
@@ -72,6 +75,8 @@ final class FuzzedNamespace implements ServiceContext, Caller {
                                 .setWrite(input.readMessage(Write.newBuilder()))
                                 .build(),
                         this);
+            case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30 -> submitCommand(ShardCommandReader.readCommand(input));
+            case 31 -> supportedFeatureLevel = FeatureLevel.CURRENT;
             default -> {
                 Command.Builder command = input.readMessage(Command.newBuilder());
                 submitCommand(input.readIndex(8) == 1 ? command : command.clearFence());
@@ -179,6 +184,11 @@ final class FuzzedNamespace implements ServiceContext, Caller {
         while (!deferredActions.isEmpty()) {
             deferredActions.remove().run();
         }
+    }
+
+    @Override
+    public int getSupportedFeatureLevel() {
+        return supportedFeatureLevel;
     }
 
     @Override

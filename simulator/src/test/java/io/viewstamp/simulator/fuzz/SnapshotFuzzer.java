@@ -11,7 +11,7 @@ public final class SnapshotFuzzer {
     public static void fuzzerTestOneInput(byte[] data) throws IOException {
         FuzzInput input = new FuzzInput(data);
         FuzzInput damage = new FuzzInput(input.readRawBytes());
-        FuzzedNamespace namespace = new FuzzedNamespace();
+        FuzzedNamespace namespace = new FuzzedNamespace(input);
         while (input.hasRemaining()) {
             namespace.runStep(input);
         }
