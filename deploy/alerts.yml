@@ -13,6 +13,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The disk of {{ $labels.instance }} is full or failing. The node reopens once it is writable.
+      - alert: ViewstampShardsUnowned
+        # A rolling deploy with a rejoin timeout always has some reserved shards.
+        expr: viewstamp_shards_unowned - viewstamp_shards_reserved > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A namespace whose primary is on {{ $labels.instance }} has shards without an owner. "viewstamp shards list" names the set.
+      - alert: ViewstampShardsStuck
+        expr: viewstamp_shards_stuck + viewstamp_shard_members_stuck > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A worker in a namespace whose primary is on {{ $labels.instance }} does not release a shard. Restart or evict it.
       - alert: ViewstampNodeDown
         expr: up{job="viewstamp"} == 0
         for: 2m

@@ -96,13 +96,18 @@ final class NamespacePage {
         for (int index = 0; index < info.getShardsCount(); index++) {
             ShardSetInfo.Shard shard = info.getShards(index);
             if (shard.getToken() == 0) {
-                html.append("<tr class='warning'><td class='number'>{}<td><td>unowned<td>", index);
-            } else {
                 html.append(
-                        "<tr><td class='number'>{}<td class='text'>{}<td>{}<td class='number'>{}",
+                        "<tr class='warning'><td class='number'>{}<td><td>{}<td>",
+                        index,
+                        shard.getState() == ShardSetInfo.Shard.State.RESERVED ? "reserved" : "unowned");
+            } else {
+                boolean isStuck = shard.getState() == ShardSetInfo.Shard.State.STUCK;
+                html.append(
+                        "<tr class='{}'><td class='number'>{}<td class='text'>{}<td>{}<td class='number'>{}",
+                        isStuck ? "warning" : "",
                         index,
                         ownersBySessionId.getOrDefault(shard.getSessionId(), ""),
-                        shard.getReleaseRequested() ? "releasing" : "owned",
+                        isStuck ? "stuck" : shard.getReleaseRequested() ? "releasing" : "owned",
                         shard.getToken());
             }
         }

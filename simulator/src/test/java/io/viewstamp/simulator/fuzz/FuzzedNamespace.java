@@ -1,10 +1,10 @@
 package io.viewstamp.simulator.fuzz;
 
-import io.viewstamp.protocol.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;

@@ -16,17 +16,32 @@ final class ShardCommandReader {
 
     static Command.Builder readCommand(FuzzInput input) {
         String shardSet = input.readIndex(4) == 1 ? "b" : "a";
-        SessionRef session = SessionRef.newBuilder().setSessionId(1 + input.readIndex(5)).build();
-        LeaveShardSetRequest leave = LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session).build();
+        SessionRef session =
+                SessionRef.newBuilder().setSessionId(1 + input.readIndex(5)).build();
+        LeaveShardSetRequest leave = LeaveShardSetRequest.newBuilder()
+                .setShardSet(shardSet)
+                .setSession(session)
+                .build();
         Command.Builder command = Command.newBuilder();
         return switch (input.readIndex(14)) {
-            case 0 -> command.setOpenSession(OpenSessionRequest.newBuilder().setSessionId(session.getSessionId()).setTtlMillis(30_000));
+            case 0 ->
+                command.setOpenSession(OpenSessionRequest.newBuilder()
+                        .setSessionId(session.getSessionId())
+                        .setTtlMillis(30_000));
             case 1 -> command.setLeaveShardSet(leave);
             case 2 -> command.setStartLeavingShardSet(leave);
-            case 3 -> command.setClearStuckMember(ClearStuckMemberRequest.newBuilder().setShardSet(shardSet).setSession(session));
-            case 4, 5, 6 -> command.setResign(ResignRequest.newBuilder().setElection(shardSet + "/" + input.readIndex(5)).setSession(session).setReasonValue(input.readIndex(6)));
+            case 3 ->
+                command.setClearStuckMember(ClearStuckMemberRequest.newBuilder()
+                        .setShardSet(shardSet)
+                        .setSession(session));
+            case 4, 5, 6 ->
+                command.setResign(ResignRequest.newBuilder()
+                        .setElection(shardSet + "/" + input.readIndex(5))
+                        .setSession(session)
+                        .setReasonValue(input.readIndex(6)));
             case 7, 8, 9 -> command.setManageShardSet(readOperation(input).setShardSet(shardSet));
-            default -> command.setJoinShardSet(readJoin(input).setShardSet(shardSet).setSession(session));
+            default ->
+                command.setJoinShardSet(readJoin(input).setShardSet(shardSet).setSession(session));
         };
     }
 
@@ -58,7 +73,11 @@ final class ShardCommandReader {
             case 2 -> request.setDrain(readWorkerName(input));
             case 3 -> request.setResume(readWorkerName(input));
             case 4 -> request.setEvict(readWorkerName(input));
-            default -> request.setMove(ManageShardSetRequest.Move.newBuilder().setShard(input.readIndex(5)).setWorker(readWorkerName(input)).setPin(input.readBoolean()));
+            default ->
+                request.setMove(ManageShardSetRequest.Move.newBuilder()
+                        .setShard(input.readIndex(5))
+                        .setWorker(readWorkerName(input))
+                        .setPin(input.readBoolean()));
         };
     }
 }

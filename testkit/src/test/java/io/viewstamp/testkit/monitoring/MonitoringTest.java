@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardOptions;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -147,6 +149,37 @@ class MonitoringTest {
             HttpCaller.Answer absent = getPath(node, "/namespace?name=%3Cimg%3E");
             assertThat(absent.status()).isEqualTo(404);
             assertThat(absent.body()).contains("&#60;img&#62;").doesNotContain("<img");
+        }
+    }
+
+    @Test
+    void reportsUnownedShardsAndStuckWorkers() {
+        cluster.getAdmin().createNamespace("sharded", 3);
+        Namespace namespace = cluster.getClient().getNamespace("sharded");
+        LocalNode primary = cluster.findPrimary("sharded");
+        CompletableFuture<Void> acquired = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        try (Session session = namespace.openSession(Duration.ofSeconds(30))) {
+            ShardOptions options = ShardOptions.defaults().withMaxShards(1).withReleaseTimeout(Duration.ofMillis(100));
+            session.joinShardSet("loads", 5, "worker", options, new ShardListener() {
+                @Override
+                public void onAcquired(int shard, long token) {
+                    acquired.complete(null);
+                }
+
+                @Override
+                public void onReleased(int shard) {
+                    released.join();
+                }
+            });
+            acquired.join();
+            assertThat(scrapeSeries(primary))
+                    .containsEntry("viewstamp_shards", 5.0)
+                    .containsEntry("viewstamp_shards_unowned", 4.0);
+            namespace.getShardSetAdmin("loads").drainWorker("worker");
+            waitForValue(primary, "viewstamp_shard_members_stuck", 1);
+            released.complete(null);
+            waitForValue(primary, "viewstamp_shard_members_stuck", 0);
         }
     }
 

@@ -11,6 +11,10 @@ import io.viewstamp.cli.security.Credential;
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.NamespaceNotFoundException;
+import io.viewstamp.client.Session;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetOverview;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
@@ -98,6 +102,8 @@ class AccessControlTest {
                 "monitor",
                 "read = ['*']\ntokens = [{ sha256 = '%s' }]".formatted(AccessPolicy.hashToken(MONITOR_TOKEN)));
         addClient("owner", "admin = ['owned']");
+        addClient("global-writer", "write = ['*']");
+        addClient("orders-admin", "admin = ['orders']");
         addClient("n1", "admin = ['*']");
         addClient(
                 "writer",
@@ -209,6 +215,37 @@ class AccessControlTest {
         assertThat(anonymous.getPath("/live")).isEqualTo(new HttpCaller.Answer(200, ""));
         Polling.waitUntil(
                 "readiness", TIMEOUT, () -> anonymous.getPath("/ready").equals(new HttpCaller.Answer(200, "")));
+    }
+
+    @Test
+    void shardSetsAreReadWithTheReadRightAndOperatedWithTheAdminRight() throws IOException {
+        try (ViewstampClient reader = openClient("reader");
+                ViewstampClient writer = openClient("writer");
+                ViewstampClient globalWriter = openClient("global-writer");
+                ViewstampClient admin = openClient("orders-admin");
+                Session session = writer.getNamespace("orders").openSession(TIMEOUT)) {
+            session.joinShardSet("loads", 2, "worker", new ShardListener() {
+                @Override
+                public void onAcquired(int shard, long token) {}
+
+                @Override
+                public void onReleased(int shard) {}
+            });
+            for (ViewstampClient client : List.of(writer, globalWriter)) {
+                ShardSetAdmin shardSet = client.getNamespace("orders").getShardSetAdmin("loads");
+                assertFailure(() -> shardSet.resize(4), FailureCode.PERMISSION_DENIED, "admin");
+                assertFailure(() -> shardSet.evictWorker("worker"), FailureCode.PERMISSION_DENIED, "admin");
+            }
+            admin.getNamespace("orders").getShardSetAdmin("loads").resize(3);
+            Namespace readable = reader.getNamespace("orders");
+            assertThat(readable.listShardSets())
+                    .map(ShardSetOverview::shardCount)
+                    .containsExactly(3);
+            assertThat(readable.listSessions()).isNotEmpty();
+            readable.observeShardSet("loads", _ -> {}).close();
+            assertFailure(() -> readable.getShardSetAdmin("loads").resize(4), FailureCode.PERMISSION_DENIED, "reader");
+            assertFailure(() -> readable.revokeSession(session.getId()), FailureCode.PERMISSION_DENIED, "write");
+        }
     }
 
     static Stream<Caller> listInvalidCallers() {
