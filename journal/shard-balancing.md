@@ -16,3 +16,5 @@ Registering 9,000 clients, opening their sessions and joining a set of 40,000 sh
 
 **Cost.** The first member of a new set receives every shard, and must release most of them as others join. A release
 request is never withdrawn, because the worker may have stopped already.
+
+This is the algorithm of feature level 1. [shard-assignment.md](shard-assignment.md) describes its successor.

@@ -1,6 +1,5 @@
 package io.viewstamp.simulator.workload;
 
-import io.viewstamp.client.ShardSetOverview;
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawMillisAsNanos;
 
@@ -8,6 +7,7 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ShardOwner;
 import io.viewstamp.client.ShardOwners;
 import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.ShardSetOverview;
 import io.viewstamp.client.ShardSetStatus;
 import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -132,9 +132,9 @@ final class ShardWorkload {
             case PAUSE -> target.process.process.pause(durationNanos);
             case FAILING_ACQUISITIONS -> target.failureEndNanos = scheduler.getNowNanos() + durationNanos;
             case SLOW_RELEASE -> {
-target.process.delayCallbacks(durationNanos);
-runEvent(drawElement(random, List.of(Event.DEPLOY, Event.RESTART, Event.DRAIN, Event.RESIZE)), target);
-}
+                target.process.delayCallbacks(durationNanos);
+                runEvent(drawElement(random, List.of(Event.DEPLOY, Event.RESTART, Event.DRAIN, Event.RESIZE)), target);
+            }
             case RESIZE -> countSuccess(event, admin.resizeAsync(random.nextInt(1, MAX_SHARD_COUNT + 1)));
             case MOVE -> countSuccess(event, admin.moveShardAsync(shard, target.instanceId));
             case PIN -> countSuccess(event, admin.pinShardAsync(shard, target.instanceId));
