@@ -154,6 +154,33 @@ a backup has entered it. With that check, the 10,000 seeds from 300,025,000 pass
 
 With the code of c04b989, all 1,000,000 seeds from 400,000,000 passed, in ten runs of 100,000.
 
+## A defect that a million seeds missed
+
+A transitioning member could copy a later view's log from a learner, and become a backup of view 0
+([replication-protocol.md](replication-protocol.md#sources-of-committed-entries)). The simulator missed it for two reasons, and each sufficed.
+
+- **It did not reach the state.** The member must stay cut off from all members, but not from a previous member, while the group changes
+  view and readmits that node. In 6,000 seeds a member was transitioning 13,223 times. Previous members answered 106 times, and never as learners.
+- **No check saw the state.** The copied entries are committed, so all replicas execute the same commands. Something fails only if the
+  deposed primary then reaches that backup before either hears of the later view.
+
+`LogPrefixInvariant` now records each view's log and compares every backup with it at each flush. `FaultInjector.prolongStatus` cuts a
+replica that enters a transient status off from its members alone, for 2 to 10 s, and restarts the primary. The administrator's `READMIT`
+swaps a member for the one that was just replaced. With the fix reverted:
+
+| Simulator | Seeds, from 1 | Failures |
+|---|---|---|
+| The invariant, with the old faults | 6,000 | 0 |
+| And the prolonged statuses, and `READMIT` as one of seven commands | 6,000 | 1 |
+| And triple weight for `TRANSITIONING`, and a readmission every 0.1 to 1 s in 30% of the seeds | 10,000 | 33 |
+| The same without the invariant | those 33 | 0 |
+
+With the fix, the same 10,000 seeds pass. Seeds change their meaning with the code. At 5cd5e5c, with the condition in
+`MessageDispatcher.dispatchStateOfNonMember` made always true, 7 of the first 2,000 fail: 81, 83, 190, 607, 690, 1824 and 1987.
+
+Every protocol event on this path had occurred in the million seeds. Counters of single events say nothing about their overlaps, and a status
+that lasts milliseconds overlaps with little unless a fault prolongs it.
+
 ## The cost of a seed
 
 A million seeds on one machine take about 55 CPU-hours. The aim was a seed several times cheaper with the same events. **It was
