@@ -3,6 +3,7 @@ package io.viewstamp.client.internal;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.Failure;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A future that completes on the callback executor and refuses to block an I/O thread. */
 class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+    /** How a node that supports only feature level 1 refuses a newer command or request. */
+    private static final Set<String> UNKNOWN_OPERATION_MESSAGES =
+            Set.of("command has no known body", "the request has no body that this node knows");
+
     /** Null to complete on the calling thread. */
     private final @Nullable Executor executor;
 
@@ -27,7 +32,8 @@ class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
         }
     }
 
-    final void fail(Failure failure) {
+    final void fail(Failure reported) {
+        Failure failure = explainUnknownOperation(reported);
         if (executor == null) {
             completeExceptionally(ViewstampException.from(failure));
         } else {
@@ -66,6 +72,14 @@ class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
     public final T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         checkWaitAllowed();
         return super.get(timeout, unit);
+    }
+
+    private static Failure explainUnknownOperation(Failure failure) {
+        return UNKNOWN_OPERATION_MESSAGES.contains(failure.getMessage())
+                ? failure.toBuilder()
+                        .setMessage(failure.getMessage() + "; a newer operation needs all nodes upgraded")
+                        .build()
+                : failure;
     }
 
     private void checkWaitAllowed() {

@@ -57,6 +57,7 @@ class ExampleWorkersTest {
                 sendSignal("python", signals.get(0));
                 sendSignal("node", signals.get(1));
                 waitForEvenWork("java");
+                assertThat(findStaleSteps()).isEmpty();
                 sendSignal(signals.get(0) == Signal.STOP ? "python" : "node", Signal.CONT);
                 assertThat(List.of(
                                 workers.get("python").waitFor(),
@@ -132,13 +133,19 @@ class ExampleWorkersTest {
             Map<String, Integer> shardCounts = new HashMap<>();
             for (int shard = 0; table != null && shard < SHARD_COUNT; shard++) {
                 ShardOwner owner = table.getOwner(shard).orElse(null);
-                if (owner != null && log.contains("working shard=" + shard + " token=" + owner.token() + "\n")) {
+                if (owner != null && hasRepeatedStep(log, shard, owner.token())) {
                     shardCounts.merge(owner.workerName(), 1, Integer::sum);
                 }
             }
             return List.of(names).stream()
                     .allMatch(name -> shardCounts.getOrDefault(name, 0) == SHARD_COUNT / names.length);
         });
+    }
+
+    /** An earlier owner that still ran would have made a step between two steps of this one. */
+    private static boolean hasRepeatedStep(String log, int shard, long token) {
+        String step = "working shard=" + shard + " token=" + token + "\n";
+        return log.indexOf(step) != log.lastIndexOf(step);
     }
 
     /** Returns the steps that followed a step of a later owner of their shard. */
