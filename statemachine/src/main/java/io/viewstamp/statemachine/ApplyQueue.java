@@ -22,7 +22,7 @@ final class ApplyQueue {
     private boolean isFirstTaskUnfinished;
 
     ApplyQueue(ServiceContext context) {
-        slicer = new TimeSlicer<>(context, context::runInBackground, tasks, () -> true, this::runStep);
+        slicer = new TimeSlicer<>(context, tasks, () -> true, this::runStep);
     }
 
     boolean isEmpty() {

@@ -45,6 +45,7 @@ final class Primary {
     private int sealAndEvictionCount;
 
     private long lastProbeMillis;
+    private boolean isStopped;
 
     Primary(
             ServiceContext context,
@@ -228,7 +229,7 @@ final class Primary {
     }
 
     private void continueExpiry() {
-        if (sessionTimers.hasOverdueSession()) {
+        if (!isStopped && sessionTimers.hasOverdueSession()) {
             clock.probeQuorum(this::onProbeConfirmed);
         }
     }
@@ -252,6 +253,7 @@ final class Primary {
 
     /** Fails every open request. */
     void stop() {
+        isStopped = true;
         Failure notPrimary = Failure.newBuilder()
                 .setCode(FailureCode.NOT_PRIMARY)
                 .setMessage("this replica is no longer the primary")

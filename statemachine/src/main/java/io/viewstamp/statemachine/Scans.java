@@ -49,8 +49,7 @@ final class Scans {
         this.options = options;
         this.state = state;
         this.pins = pins;
-        this.slicer = new TimeSlicer<>(
-                context, context::runInNextIteration, queue, () -> !state.isSuspended(), this::runStep);
+        this.slicer = new TimeSlicer<>(context, queue, () -> !state.isSuspended(), this::runStep);
     }
 
     int getScanCount() {

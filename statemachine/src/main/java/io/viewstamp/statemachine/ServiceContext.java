@@ -41,11 +41,6 @@ public interface ServiceContext {
     /** Runs {@code action} after the event loop has served its connections once more. */
     void runInNextIteration(Runnable action);
 
-    /** As {@link #runInNextIteration}, but in any status of the replica, unless its service has been replaced. */
-    default void runInBackground(Runnable action) {
-        runInNextIteration(action);
-    }
-
     /** Returns the node's latest route to this group, for redirects. */
     Route getRoute();
 

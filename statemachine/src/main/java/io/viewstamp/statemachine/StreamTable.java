@@ -38,8 +38,7 @@ final class StreamTable {
         this.watches = new Watches(context, options, state, pins);
         this.electionStreams = new ElectionStreams(state);
         this.ownerStreams = new ShardOwnerStreams(state);
-        this.catchUpSlicer = new TimeSlicer<>(
-                context, context::runInNextIteration, catchUpQueue, () -> !state.isSuspended(), this::runCatchUpStep);
+        this.catchUpSlicer = new TimeSlicer<>(context, catchUpQueue, () -> !state.isSuspended(), this::runCatchUpStep);
     }
 
     boolean isEmpty() {

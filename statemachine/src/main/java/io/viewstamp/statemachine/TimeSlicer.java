@@ -1,7 +1,6 @@
 package io.viewstamp.statemachine;
 
 import java.util.SequencedCollection;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -17,7 +16,6 @@ final class TimeSlicer<T> {
     private static final int MAX_FULL_STEPS_PER_MIN_SLICE = 8;
 
     private final ServiceContext context;
-    private final Executor nextIteration;
     private final SequencedCollection<T> queue;
     private final BooleanSupplier isReady;
     private final Consumer<T> handler;
@@ -26,18 +24,10 @@ final class TimeSlicer<T> {
     private long yieldNanos;
     private long minStepNanos;
 
-    /**
-     * @param nextIteration runs a task in the next iteration of the event loop
-     * @param isReady while it is false, the queue waits for a later call of {@link #drainQueue}
-     */
-    TimeSlicer(
-            ServiceContext context,
-            Executor nextIteration,
-            SequencedCollection<T> queue,
-            BooleanSupplier isReady,
-            Consumer<T> handler) {
+    /** @param isReady while it is false, the queue waits for a later call of {@link #drainQueue} */
+    TimeSlicer(ServiceContext context, SequencedCollection<T> queue, BooleanSupplier isReady, Consumer<T> handler) {
+
         this.context = context;
-        this.nextIteration = nextIteration;
         this.queue = queue;
         this.isReady = isReady;
         this.handler = handler;
@@ -52,7 +42,7 @@ final class TimeSlicer<T> {
             usedNanos += Math.max(minStepNanos, context.getNanoTime() - startNanos);
             if (usedNanos >= sliceNanos) {
                 yieldNanos = context.getNanoTime();
-                nextIteration.execute(this::startTimeSlice);
+                context.runInNextIteration(this::startTimeSlice);
             }
         }
     }

@@ -21,6 +21,7 @@ import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.TxnOperation;
@@ -125,6 +126,23 @@ class SlicedExecutionTest {
         assertThat(reader.responses).isEmpty();
         group.runUntilIdle();
         assertThat(reader.getOnlyResponse()).isEqualTo(expected);
+    }
+
+    @Test
+    void sortedPageIsCutAtTheResponseLimit() {
+        for (int index = 0; index < 20; index++) {
+            group.execute(put("a" + index, "v".repeat(300_000)));
+        }
+        RangeRequest.Builder request = selectRange("a", "b")
+                .setSortTarget(RangeRequest.SortTarget.MOD_REVISION)
+                .setDescending(true);
+        RangeResponse page = group.call(read(request)).getRange();
+
+        assertThat(page.getKeyValuesList())
+                .map(entry -> entry.getKey().toStringUtf8())
+                .containsExactly("a19", "a18", "a17");
+        assertThat(page.getMore()).isTrue();
+        assertThat(group.getFailureCode(read(request.setRequireComplete(true)))).isEqualTo(FailureCode.LIMIT_EXCEEDED);
     }
 
     @Test

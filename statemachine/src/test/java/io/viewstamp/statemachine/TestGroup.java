@@ -34,7 +34,6 @@ final class TestGroup implements ServiceContext {
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> backgroundActions = new ArrayDeque<>();
     NamespaceService primary;
     NamespaceService backup;
     long commitNumber;
@@ -104,16 +103,9 @@ final class TestGroup implements ServiceContext {
         deferredActions.add(action);
     }
 
-    @Override
-    public void runInBackground(Runnable action) {
-        backgroundActions.add(action);
-    }
-
     void runDeferredActions() {
-        while (!deferredActions.isEmpty() || !backgroundActions.isEmpty()) {
-            (deferredActions.isEmpty() ? backgroundActions : deferredActions)
-                    .remove()
-                    .run();
+        while (!deferredActions.isEmpty()) {
+            deferredActions.remove().run();
         }
     }
 
@@ -259,7 +251,6 @@ final class TestGroup implements ServiceContext {
         primary.stopServing();
         primary.stopReads();
         confirmations.clear();
-        deferredActions.clear();
         if (!keepUncommitted) {
             uncommitted.clear();
         }

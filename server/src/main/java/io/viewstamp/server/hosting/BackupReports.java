@@ -8,7 +8,10 @@ import java.util.concurrent.TimeUnit;
 /** Only the primary compacts history and expires sessions, so a backup with clients tells it what they still need. */
 final class BackupReports {
     private static final int TICKS_PER_REPORT = 10;
-    private static final long PIN_TIMEOUT_MILLIS = 3_000;
+
+    /** The readers of a failed member have as long to continue elsewhere as those of a working one have for a page. */
+    private static final long PIN_TIMEOUT_MILLIS = 30_000;
+
     private static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long BACKLOG_INTERVAL_NANOS = BACKLOG_TIMEOUT_NANOS / 5;
 

@@ -192,11 +192,6 @@ final class HostedState implements ServiceContext {
         group.getLoop().runInNextIteration(createServiceTask(action));
     }
 
-    @Override
-    public void runInBackground(Runnable action) {
-        runInNextIteration(action);
-    }
-
     private Runnable createServiceTask(Runnable action) {
         GroupService owner = getService();
         return () -> group.callLoadedService(current -> {

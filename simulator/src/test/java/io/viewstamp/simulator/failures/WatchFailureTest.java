@@ -3,7 +3,9 @@ package io.viewstamp.simulator.failures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.CompactedException;
+import io.viewstamp.client.DeleteResult;
 import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Page;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.client.WatchEvent;
@@ -12,6 +14,7 @@ import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +71,36 @@ class WatchFailureTest extends ScriptedFailureTest implements WatchListener {
         assertThat(error).isInstanceOf(CompactedException.class);
         assertThat(eventRevisions).isNotEmpty().isEqualTo(revisions.subList(0, eventRevisions.size()));
         assertThat(progressRevision).isLessThan(revisions.get(eventRevisions.size()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void watchAndListingOutlastALargeDeletionAndTheLossOfTheirNode(boolean readsFromPrimary) {
+        int keyCount = 600;
+        NamespaceOptions smallSteps = new NamespaceOptions(2_000, 300_000, 100, 1 << 20, 50_000, 1);
+        startCluster(createOptions(smallSteps, 2_000, 1 << 30, 1000));
+        client.startCalls(keyCount, 1, index -> client.namespace.putAsync("key" + index, ""))
+                .forEach(client::await);
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+        reader.disconnectFrom(readsFromPrimary ? backups : List.of(primary, backups.getLast()), 10_000);
+        startWatch(reader, 0);
+        Page page = reader.await(reader.namespace.getRangeAsync(KeyRange.prefix("key"), 1));
+
+        CompletableFuture<DeleteResult> deletion = client.namespace.deleteAsync(KeyRange.prefix("key"));
+        cluster.waitUntil("the first fragment arrives", () -> !eventRevisions.isEmpty());
+        cluster.runForMillis(readsFromPrimary ? 0 : 100);
+        cluster.partition(readsFromPrimary ? primary : backups.getFirst());
+        assertThat(client.await(deletion).deletedCount()).isEqualTo(keyCount);
+        cluster.runForMillis(readsFromPrimary ? 12_000 : 20_000);
+        writeValues(200, 1000);
+        cluster.runForMillis(1000);
+
+        assertThat(reader.await(reader.namespace.atRevision(page.revision()).listAsync(KeyRange.prefix("key")))
+                        .entries())
+                .hasSize(keyCount);
+        assertThat(error).isNull();
+        assertThat(eventRevisions).hasSize(keyCount + 200).isSorted();
+        assertThat(revisionsBehindProgress).isEmpty();
     }
 
     @Test
