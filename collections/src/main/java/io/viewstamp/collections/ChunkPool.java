@@ -28,7 +28,7 @@ public final class ChunkPool {
     }
 
     static synchronized void releaseChunk(byte[] chunk) {
-        if (CHUNKS.size() < MAX_CHUNK_COUNT) {
+        if (chunk.length == CHUNK_BYTES && CHUNKS.size() < MAX_CHUNK_COUNT) {
             CHUNKS.addLast(chunk);
         }
     }

@@ -3,18 +3,29 @@ package io.viewstamp.collections;
 import static io.viewstamp.collections.ChunkPool.CHUNK_BYTES;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A deque of byte strings, stored contiguously in pooled chunks. Elements are copied in and out, so no caller holds a
  * reference into a chunk. An element keeps its index when earlier ones are removed.
  */
 public final class PackedDeque {
+    /** Stands for a chunk that only referenced elements cover. */
+    private static final byte[] UNALLOCATED = {};
+
     /** The start offset of each element, followed by the end offset of the last. Offsets count from the creation. */
     private final LongDeque offsets;
 
     /** From the chunk that contains the first offset on. */
     private final List<byte[]> chunks;
+
+    /** Runs of elements that were not copied, by the index of the first. They take offsets, but no chunks. */
+    private final NavigableMap<Long, List<byte[]>> referencedRuns = new TreeMap<>();
 
     private int openSnapshotCount;
 
@@ -51,6 +62,11 @@ public final class PackedDeque {
 
     /** Returns at most the first {@code maxBytes} of an element. */
     public byte[] getPrefix(long index, int maxBytes) {
+        Map.Entry<Long, List<byte[]>> run = findRun(index);
+        if (run != null) {
+            byte[] referenced = run.getValue().get((int) (index - run.getKey()));
+            return Arrays.copyOf(referenced, Math.min(maxBytes, referenced.length));
+        }
         long offset = offsets.get(index);
         byte[] element = new byte[(int) Math.min(maxBytes, offsets.get(index + 1) - offset)];
         int chunkIndex = getChunkIndex(offset);
@@ -70,12 +86,33 @@ public final class PackedDeque {
         for (int copiedBytes = 0; copiedBytes < element.length; position = 0) {
             if (chunkIndex == chunks.size()) {
                 chunks.add(ChunkPool.acquireChunk());
+            } else if (chunks.get(chunkIndex).length == 0) {
+                chunks.set(chunkIndex, ChunkPool.acquireChunk());
             }
             int length = Math.min(element.length - copiedBytes, CHUNK_BYTES - position);
             System.arraycopy(element, copiedBytes, chunks.get(chunkIndex++), position, length);
             copiedBytes += length;
         }
         offsets.addLast(offset + element.length);
+    }
+
+    /** Adds {@code element} without copying it. It must not change while it is in this deque. */
+    public void addLastByReference(byte[] element) {
+        long index = getEndIndex();
+        Map.Entry<Long, List<byte[]>> run = findRun(index - 1);
+        referencedRuns
+                .computeIfAbsent(run == null ? index : run.getKey(), _ -> new ArrayList<>())
+                .add(element);
+        long endOffset = offsets.get(index) + element.length;
+        offsets.addLast(endOffset);
+        while (chunks.size() < getChunkIndex(endOffset)) {
+            chunks.add(UNALLOCATED);
+        }
+    }
+
+    private Map.@Nullable Entry<Long, List<byte[]>> findRun(long index) {
+        Map.Entry<Long, List<byte[]>> run = referencedRuns.isEmpty() ? null : referencedRuns.floorEntry(index);
+        return run != null && index - run.getKey() < run.getValue().size() ? run : null;
     }
 
     /** Removes the last element, which must be newer than every open snapshot. */
@@ -85,6 +122,11 @@ public final class PackedDeque {
         if (offset < sharedEndOffset) {
             throw new IllegalStateException("the element at index=" + index + " is part of an open snapshot");
         }
+        Map.Entry<Long, List<byte[]>> run = findRun(index);
+        if (run != null) {
+            run.getValue().removeLast();
+            referencedRuns.remove(index);
+        }
         offsets.removeFrom(index + 1);
         while (chunks.size() > getChunkIndex(offset) + 1) {
             ChunkPool.releaseChunk(chunks.removeLast());
@@ -92,6 +134,9 @@ public final class PackedDeque {
     }
 
     public void removeBefore(long index) {
+        if (!referencedRuns.isEmpty()) {
+            removeReferencesBefore(index);
+        }
         List<byte[]> removedChunks = chunks.subList(0, getChunkIndex(offsets.get(index)));
         long chunkOffset = offsets.get(getFirstIndex()) / CHUNK_BYTES * CHUNK_BYTES;
         for (byte[] chunk : removedChunks) {
@@ -104,6 +149,15 @@ public final class PackedDeque {
         offsets.removeBefore(index);
     }
 
+    private void removeReferencesBefore(long index) {
+        Map.Entry<Long, List<byte[]>> run = findRun(index);
+        referencedRuns.headMap(index).clear();
+        if (run != null) {
+            run.getValue().subList(0, (int) (index - run.getKey())).clear();
+            referencedRuns.put(index, run.getValue());
+        }
+    }
+
     private int getChunkIndex(long offset) {
         return (int) (offset / CHUNK_BYTES - offsets.get(getFirstIndex()) / CHUNK_BYTES);
     }
@@ -112,7 +166,9 @@ public final class PackedDeque {
     public Snapshot takeSnapshot() {
         openSnapshotCount++;
         sharedEndOffset = offsets.get(getEndIndex());
-        return new Snapshot(new PackedDeque(offsets.copy(), new ArrayList<>(chunks)));
+        PackedDeque copy = new PackedDeque(offsets.copy(), new ArrayList<>(chunks));
+        referencedRuns.forEach((firstIndex, run) -> copy.referencedRuns.put(firstIndex, new ArrayList<>(run)));
+        return new Snapshot(copy);
     }
 
     /** Elements that any thread may read while the deque changes. */

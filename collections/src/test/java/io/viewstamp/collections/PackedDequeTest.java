@@ -33,7 +33,11 @@ class PackedDequeTest {
                         [isAligned ? ChunkPool.CHUNK_BYTES : random.nextInt(MAX_LENGTHS[choice % MAX_LENGTHS.length])];
                 random.nextBytes(element);
                 expected.put(deque.getEndIndex(), element);
-                deque.addLast(element);
+                if (choice >= 55) {
+                    deque.addLastByReference(element.clone());
+                } else {
+                    deque.addLast(element);
+                }
             } else if (choice < 94) {
                 if (!expected.isEmpty() && expected.lastKey() >= snapshotEndIndex) {
                     expected.pollLastEntry();

@@ -13,6 +13,9 @@ final class HeapSizes {
     private static final int TREE_SLOT_BYTES = 16;
     private static final int SESSION_INDEX_BYTES = 80;
 
+    /** Kept free for the indexes of the history, so that a full node can delete all its keys in one revision. */
+    private static final int DELETION_BYTES = 32;
+
     /** The collector's region size in the node's JVM options. No object spans regions, so their ends stay unused. */
     private static final int REGION_BYTES = 4 << 20;
 
@@ -34,6 +37,6 @@ final class HeapSizes {
         int arrayBytes = (ARRAY_HEADER_BYTES + length + 7) & -8;
         int paddedBytes =
                 arrayBytes < REGION_BYTES / 256 ? arrayBytes : REGION_BYTES / Math.max(1, REGION_BYTES / arrayBytes);
-        return paddedBytes + TREE_SLOT_BYTES + (ephemeral ? SESSION_INDEX_BYTES : 0);
+        return paddedBytes + TREE_SLOT_BYTES + DELETION_BYTES + (ephemeral ? SESSION_INDEX_BYTES : 0);
     }
 }

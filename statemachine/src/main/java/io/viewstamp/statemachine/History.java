@@ -100,12 +100,21 @@ final class History {
 
     /** @param replaced is copied; a tombstone with revision 0 if the key was absent */
     void append(long revision, byte[] replaced, boolean isDeletion) {
+        append(revision, replaced, isDeletion, false);
+    }
+
+    /** @param isShared a snapshot keeps {@code replaced} in memory, so a copy would double its size */
+    void append(long revision, byte[] replaced, boolean isDeletion, boolean isShared) {
         if (!Records.isTombstone(replaced)) {
             replaceSuccessor(replaced, RESULT_IS_CURRENT, revisions.getEndIndex());
         }
         boolean isFirstOfRevision = getChangeCount() == 0 || getRevision(getChangeCount() - 1) != revision;
         revisions.addLast(revision);
-        replacedRecords.addLast(replaced);
+        if (isShared) {
+            replacedRecords.addLastByReference(replaced);
+        } else {
+            replacedRecords.addLast(replaced);
+        }
         if (isDeletion) {
             long preceding = isFirstOfRevision ? RESULT_IS_CURRENT : successors.get(successors.getEndIndex() - 1);
             successors.addLast(Math.min(RESULT_IS_TOMBSTONE, preceding - 1));

@@ -129,7 +129,7 @@ final class KeyStore {
 
     private void addPendingChange(byte[] replaced, boolean isDeletion) {
         committedStoredBytes = getCommittedStoredBytes();
-        history.append(revision + 1, replaced, isDeletion);
+        history.append(revision + 1, replaced, isDeletion, isDeletion && openSnapshotCount > 0);
         pendingChangeCount++;
     }
 

@@ -104,7 +104,6 @@ class MemoryBudgetTest extends ScriptedFailureTest {
         assertThat(getUsedBytes(backup, "memory_bytes")).isLessThan(HEAP_BYTES * 80 / 100);
 
         client.await(client.namespace.deleteAsync(KeyRange.prefix("key")));
-        client.becomeLeader();
         cluster.waitUntil("the backup has caught up", () -> getUsedBytes(backup, "memory_bytes") < HEAP_BYTES / 10);
     }
 
