@@ -11,6 +11,8 @@ import java.util.List;
  * @param serving true on a primary that accepts requests
  * @param caughtUpBackups on a primary: the backups that could take over without a long state transfer
  * @param copyBytes the room that another node needs for a new replica
+ * @param loading true while the replica loads its state or recovers
+ * @param requestCount the requests that this replica has received since its start
  */
 public record LocalReplica(
         long groupId,
@@ -24,7 +26,9 @@ public record LocalReplica(
         boolean serving,
         List<String> caughtUpBackups,
         long storedBytes,
-        long copyBytes) {
+        long copyBytes,
+        boolean loading,
+        long requestCount) {
 
     /** The replica's status, reduced to what the manager distinguishes. */
     public enum Phase {

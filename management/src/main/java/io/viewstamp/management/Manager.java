@@ -100,6 +100,9 @@ public interface Manager {
     /** Returns the group's size as last gossiped, which is coarse; 0 if unknown. */
     long getStoredBytes(long groupId);
 
+    /** Returns the requests per second that the group's primary last announced, or 0. */
+    long getRequestRate(long groupId);
+
     boolean isBalancerPaused();
 
     /** Stops or resumes balancing on all nodes. Repair, draining and explicit targets continue. */

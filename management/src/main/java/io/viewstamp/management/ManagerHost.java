@@ -1,6 +1,7 @@
 package io.viewstamp.management;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,6 +35,9 @@ public interface ManagerHost {
     /** Returns the longest time for which another event loop of this node has not run. */
     long getLoopStallNanos();
 
+    /** Returns how late the timers of this node's slowest event loop run at present. */
+    long getLoopDelayNanos();
+
     /** Returns the traffic of the replicas with {@code node} since the previous call. */
     Traffic pollTraffic(String node);
 
@@ -55,6 +59,9 @@ public interface ManagerHost {
 
     /** The failure detector's verdict changed. A node is reachable until stated otherwise. */
     void onReachabilityChanged(String node, boolean reachable);
+
+    /** {@code nodes}, which may include this one, are loading or slow. Other members are preferable as new primaries. */
+    void onImpairedNodesChanged(Set<String> nodes);
 
     /** A group's descriptor or primary hint was restored or changed; see {@link Manager#findPrimaryHint}. */
     void onGroupChanged(GroupDescriptor descriptor);

@@ -25,12 +25,16 @@ final class OracleProtocol {
         long view;
         String primary;
         long storedBytes;
+        double requestRate;
+        double requestCount;
         final Map<String, Long> learnerStartNanos = new HashMap<>();
     }
 
+    record Transfer(long timeNanos, String destination, double requestRate) {}
+
+    final List<Transfer> transfers = new ArrayList<>();
     final Map<Long, Group> groups = new TreeMap<>();
     int reconfigurationCount;
-    int transferCount;
     int recoveryStartCount;
     long lastChangeNanos = Long.MIN_VALUE / 2;
 
@@ -41,6 +45,7 @@ final class OracleProtocol {
     }
 
     void start() {
+        groups.values().forEach(group -> group.requestCount += group.requestRate * STEP_NANOS / 1e9);
         groups.values().forEach(this::stepGroup);
         cluster.schedule(STEP_NANOS, this::start);
     }
@@ -126,7 +131,7 @@ final class OracleProtocol {
                     Group group = groups.get(groupId);
                     if (isServing(node, group)
                             && getConnectedMembers(group, node).contains(successor)) {
-                        transferCount++;
+                        transfers.add(new Transfer(cluster.nowNanos, successor, group.requestRate));
                         changePrimary(group, successor, group.view + 1);
                     }
                 });
@@ -134,10 +139,32 @@ final class OracleProtocol {
 
             @Override
             public void collectReports(Consumer<List<LocalReplica>> callback) {
-                List<LocalReplica> reports = List.copyOf(node.replicas.values());
+                List<LocalReplica> reports = node.replicas.values().stream()
+                        .map(OracleProtocol.this::addRequestCount)
+                        .toList();
                 node.schedule(100_000, () -> callback.accept(reports));
             }
         };
+    }
+
+    /** A new count is no change of the replica, so only collected reports have one. */
+    private LocalReplica addRequestCount(LocalReplica replica) {
+        Group group = groups.get(replica.groupId());
+        return new LocalReplica(
+                replica.groupId(),
+                replica.epoch(),
+                replica.members(),
+                replica.previousMembers(),
+                replica.protocolBytes(),
+                replica.phase(),
+                replica.view(),
+                replica.primary(),
+                replica.serving(),
+                replica.caughtUpBackups(),
+                replica.storedBytes(),
+                replica.copyBytes(),
+                replica.loading(),
+                group == null ? 0 : (long) group.requestCount);
     }
 
     private void reconfigureGroup(TestNode node, Group group, long expectedEpoch, List<String> members) {
@@ -243,7 +270,9 @@ final class OracleProtocol {
                 !caughtUp.isEmpty(),
                 caughtUp,
                 storedBytes,
-                storedBytes);
+                storedBytes,
+                node.loading,
+                0);
         if (!replica.equals(node.replicas.put(replica.groupId(), replica))) {
             node.schedule(0, () -> node.manager.onReplicaChanged(replica));
         }

@@ -24,7 +24,7 @@ class PlacementTest {
         int replicaSpread = cluster.getSpread(Member::replicaCount);
         int primarySpread = cluster.getSpread(Member::primaryCount);
         cluster.runUntilStable(ofSeconds(30));
-        int moveCount = cluster.protocol.reconfigurationCount + cluster.protocol.transferCount;
+        int moveCount = cluster.protocol.reconfigurationCount + cluster.protocol.transfers.size();
         System.out.printf(
                 "%d zones, %d creators: replica spread %d, primary spread %d, %d moves%n",
                 zoneCount, creatorCount, replicaSpread, primarySpread, moveCount);
@@ -239,7 +239,7 @@ class PlacementTest {
         boolean[] done = {false};
         node.manager.handOver(() -> done[0] = true);
         cluster.runUntil(ofMillis(200), () -> done[0]);
-        assertThat(cluster.protocol.transferCount).isEqualTo(10);
+        assertThat(cluster.protocol.transfers.size()).isEqualTo(10);
         cluster.runFor(ofSeconds(20));
         assertThat(cluster.protocol.groups.values()).noneMatch(group -> group.primary.equals(node.name));
     }
@@ -300,7 +300,7 @@ class PlacementTest {
                 phase,
                 duration.toSeconds(),
                 cluster.protocol.reconfigurationCount,
-                cluster.protocol.transferCount,
+                cluster.protocol.transfers.size(),
                 cluster.summarizeMembers(Member::replicaCount),
                 cluster.summarizeMembers(Member::primaryCount));
     }

@@ -28,6 +28,9 @@ final class TestNode implements ManagerHost {
     long syncStallNanos;
     long capacityBytes = 1L << 50;
     long loopStallNanos;
+    long loopDelayNanos;
+    boolean loading;
+    Set<String> impairedNodes = Set.of();
     long sentMessageCount;
     long sentBytes;
     int unreachableVerdictCount;
@@ -167,6 +170,16 @@ final class TestNode implements ManagerHost {
     @Override
     public void onReachabilityChanged(String node, boolean reachable) {
         unreachableVerdictCount += reachable ? 0 : 1;
+    }
+
+    @Override
+    public long getLoopDelayNanos() {
+        return loopDelayNanos;
+    }
+
+    @Override
+    public void onImpairedNodesChanged(Set<String> nodes) {
+        impairedNodes = nodes;
     }
 
     @Override

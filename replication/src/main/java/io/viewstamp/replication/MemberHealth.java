@@ -35,6 +35,19 @@ final class MemberHealth {
                 && (pollMillis == null || clock.getMillisSince(pollMillis) >= Timeouts.RECOVERING_HINT_MILLIS);
     }
 
+    /**
+     * Returns the view that replaces the current one. Only the first attempt after a normal view skips impaired members,
+     * because one of them may be the only member that reaches a quorum.
+     */
+    long findSuccessorView(Metadata metadata, Predicate<String> acceptable) {
+        Configuration configuration = metadata.configuration;
+        String primary = configuration.getPrimary(metadata.view);
+        Predicate<String> preferred = acceptable.and(member -> !member.equals(primary) && !host.isImpaired(member));
+        boolean skipsImpaired = metadata.view == metadata.lastNormalView
+                && configuration.members().stream().anyMatch(preferred);
+        return findNextView(configuration, metadata.view, skipsImpaired ? preferred : acceptable);
+    }
+
     /** Returns the first view after {@code view} whose primary is {@code acceptable}, or else the next view. */
     static long findNextView(Configuration configuration, long view, Predicate<String> acceptable) {
         for (long next = view + 1; next <= view + configuration.members().size(); next++) {

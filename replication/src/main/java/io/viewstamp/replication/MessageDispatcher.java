@@ -225,10 +225,8 @@ final class MessageDispatcher {
         }
         Role role = transitions.getRole();
         if (role instanceof Backup && context.isPrimary(sender)) {
-            transitions.startViewChange(MemberHealth.findNextView(
-                    metadata.configuration,
-                    metadata.view,
-                    member -> !member.equals(sender) && context.health.isEligible(member)));
+            transitions.startViewChange(context.health.findSuccessorView(
+                    metadata, member -> !member.equals(sender) && context.health.isEligible(member)));
         } else if (role.getStatus() == ReplicaStatus.NORMAL) {
             context.send(
                     sender,

@@ -21,6 +21,9 @@ public interface ReplicaHost {
     /** Returns the node-level failure detector's verdict; true for a node that it has not judged yet. */
     boolean isReachable(String node);
 
+    /** Returns true if {@code node}, which may be this one, is loading or slow. It is a hint for choosing a primary. */
+    boolean isImpaired(String node);
+
     /** Asks the failure detector to check {@code node} unless a message from it arrives soon. */
     default void expectMessageFrom(String node) {}
 

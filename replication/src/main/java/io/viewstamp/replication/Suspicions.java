@@ -41,7 +41,7 @@ final class Suspicions {
         byMember.values().removeIf(suspicion -> getAgeMillis(suspicion) > Timeouts.SUSPICION_LIFETIME_MILLIS);
         if (byMember.size() >= context.getQuorumSize()) {
             Metadata metadata = context.metadata;
-            long view = MemberHealth.findNextView(metadata.configuration, metadata.view, this::isSuitablePrimary);
+            long view = context.health.findSuccessorView(metadata, this::isSuitablePrimary);
             if (view > metadata.view + 1) {
                 context.host.onEvent(ProtocolEvent.VIEW_SKIPPED);
             }

@@ -52,6 +52,9 @@ final class TestGroup {
     /** Nodes that the failure detector reports although their messages arrive, as it does for a stalled disk. */
     final List<String> reportedNodes = new ArrayList<>();
 
+    /** Nodes that are reported as loading or slow. */
+    final List<String> impairedNodes = new ArrayList<>();
+
     TestGroup(long seed, String... members) {
         random = new SplittableRandom(seed);
         initial = Configuration.createInitial(List.of(members));

@@ -248,6 +248,11 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     }
 
     @Override
+    public boolean isImpaired(String node) {
+        return group.impairedNodes.contains(node);
+    }
+
+    @Override
     public boolean isReachable(String node) {
         return group.isReachable(name, node);
     }

@@ -141,6 +141,32 @@ class ViewChangeTest extends ScriptedGroupTest {
     }
 
     @Test
+    void skipsAViewWhosePrimaryIsImpaired() {
+        group.impairedNodes.add("B");
+        a.kill();
+        group.run(TestGroup.TICK_MILLIS);
+        assertThat(c.serving).isTrue();
+    }
+
+    @Test
+    void skipsNoViewIfAllSurvivorsAreImpaired() {
+        group.impairedNodes.addAll(List.of("B", "C"));
+        a.kill();
+        group.run(TestGroup.TICK_MILLIS);
+        assertThat(b.serving).isTrue();
+    }
+
+    @Test
+    void impairedMemberBecomesPrimaryIfNoOtherReachesAQuorum() {
+        var five = new TestGroup(1, "A", "B", "C", "D", "E");
+        five.impairedNodes.add("B");
+        five.cutLinks.addAll(List.of("C>D", "D>C", "C>E", "E>C", "D>E", "E>D"));
+        five.getNode("A").kill();
+        five.run(60_000);
+        assertThat(five.getNode("B").serving).isTrue();
+    }
+
+    @Test
     void servesOnlyAfterAQuorumHasInstalledTheView() {
         group.dropRule = packet -> packet.is(Prepare.class);
         group.submit(a, "expire");

@@ -9,6 +9,7 @@ import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.statemachine.GroupService;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,17 @@ public interface DataPlane {
     /** Publishes the failure detector's verdict to all replicas. A node is reachable until stated otherwise. */
     void setReachable(String node, boolean reachable);
 
+    /** Tells all replicas which nodes are loading or slow, so that a view change prefers other members. */
+    void setImpairedNodes(Set<String> nodes);
+
     /** Returns how long the WAL sync in progress has taken, or 0 if none is in progress. */
     long getSyncStallNanos();
 
     /** Returns the longest time for which any other event loop of this node has not run. */
     long getLoopStallNanos();
+
+    /** Returns how late the timers of the slowest replica loop run at present. */
+    long getLoopDelayNanos();
 
     /** Returns true if a replica on {@code node} has sent anything since the previous call. */
     boolean pollReceived(String node);
@@ -100,6 +107,13 @@ public interface DataPlane {
     /** A local replica and the counters of its namespace, which are empty while its state is {@code loading}.
      *
      * @param copyBytes the memory that a new replica needs for a copy of this one
+     * @param requestCount the requests that the replica has received, from clients or through backups
      */
-    record HostedReplica(long groupId, ReplicaReport report, boolean loading, NamespaceInfo info, long copyBytes) {}
+    record HostedReplica(
+            long groupId,
+            ReplicaReport report,
+            boolean loading,
+            NamespaceInfo info,
+            long copyBytes,
+            long requestCount) {}
 }

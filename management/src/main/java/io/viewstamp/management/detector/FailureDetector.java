@@ -68,6 +68,7 @@ public final class FailureDetector {
 
     private final ManagerHost host;
     private final Messenger messenger;
+    private final NodeConditions conditions;
     private final Consumer<String> onVerdictChanged;
     private final long tickNanos;
     private final long slowTimeoutNanos;
@@ -79,9 +80,14 @@ public final class FailureDetector {
 
     /** Calls {@code onVerdictChanged} when {@link #isFailed} or {@link #isWatched} changes for a node. */
     public FailureDetector(
-            ManagerSettings settings, ManagerHost host, Messenger messenger, Consumer<String> onVerdictChanged) {
+            ManagerSettings settings,
+            ManagerHost host,
+            Messenger messenger,
+            NodeConditions conditions,
+            Consumer<String> onVerdictChanged) {
         this.host = host;
         this.messenger = messenger;
+        this.conditions = conditions;
         this.onVerdictChanged = onVerdictChanged;
         tickNanos = MILLISECONDS.toNanos(settings.failureTimeout().toMillis() / TICKS_PER_FAILURE_TIMEOUT);
         slowTimeoutNanos = SLOW_TIMEOUT_TICKS * tickNanos;
@@ -156,6 +162,9 @@ public final class FailureDetector {
 
     public void onHeartbeat(String sender, Heartbeat heartbeat) {
         host.onCapacityReport(sender, heartbeat.getCapacityReport());
+        if (heartbeat.hasCondition()) {
+            conditions.putReport(sender, heartbeat.getCondition());
+        }
         long nowNanos = host.getNanoTime();
         Peer peer = peers.computeIfAbsent(sender, Peer::new);
         if (peer.promisedNanos == tickNanos) {
@@ -324,6 +333,7 @@ public final class FailureDetector {
                 .setRequestedIntervalMillis(peer.watched ? toMillis(ownRequestTicks * tickNanos) : 0)
                 .setSyncStallMillis(toMillis(host.getSyncStallNanos()))
                 .setCapacityReport(host.getCapacityReport())
+                .setCondition(conditions.getOwnCondition())
                 .setLoopStallMillis(toMillis(host.getLoopStallNanos()));
         peer.sentCapacityVersion = host.getCapacityReportVersion();
         messenger.send(peer.name, Envelope.newBuilder().setHeartbeat(heartbeat));

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The descriptors and primary hints, indexed by id and name, and the node loads that follow from them. */
 public final class GroupDirectory {
     private static final long MIN_SIZE_CHANGE_BYTES = 1 << 20;
+    private static final long MIN_RATE_CHANGE = 10;
 
     private final String ownName;
     private final EntryStore store;
@@ -62,6 +63,10 @@ public final class GroupDirectory {
         return getHintEntry(groupId).getStoredBytes();
     }
 
+    public long getRequestRate(long groupId) {
+        return getHintEntry(groupId).getRequestRate();
+    }
+
     /** Returns the hint of the descriptor's epoch, which defaults to its first member. */
     public PrimaryHint getPrimaryHint(GroupDescriptor group) {
         HintEntry hint = getHintEntry(group.groupId());
@@ -75,12 +80,15 @@ public final class GroupDirectory {
         store.publishEntry(Entry.newBuilder().setGroup(EntryRules.toEntry(descriptor)));
     }
 
-    /** Announces this node as the primary, unless that is known and the size has changed by less than a quarter. */
-    public void publishOwnHint(GroupDescriptor group, long view, long storedBytes) {
+    /** Announces this node as the primary, unless that is known, the size is within a quarter and the rate within an eighth. */
+    public void publishOwnHint(GroupDescriptor group, long view, long storedBytes, long requestRate) {
         HintEntry known = getHintEntry(group.groupId());
         long sizeChange = Math.abs(storedBytes - known.getStoredBytes());
         boolean resized = sizeChange > Math.max(MIN_SIZE_CHANGE_BYTES, known.getStoredBytes() / 4);
-        if (resized || !getPrimaryHint(group).equals(new PrimaryHint(group.epoch(), view, ownName))) {
+        long rateChange = Math.abs(requestRate - known.getRequestRate());
+        boolean rateChanged =
+                rateChange > (requestRate == 0 ? 0 : Math.max(MIN_RATE_CHANGE, known.getRequestRate() / 8));
+        if (resized || rateChanged || !getPrimaryHint(group).equals(new PrimaryHint(group.epoch(), view, ownName))) {
             store.publishEntry(Entry.newBuilder()
                     .setHint(HintEntry.newBuilder()
                             .setGroupId(group.groupId())
@@ -88,6 +96,7 @@ public final class GroupDirectory {
                             .setView(view)
                             .setPrimary(ownName)
                             .setSizeVersion(known.getSizeVersion() + 1)
+                            .setRequestRate(rateChanged ? requestRate : known.getRequestRate())
                             .setStoredBytes(resized ? storedBytes : known.getStoredBytes())));
         }
     }
@@ -116,7 +125,11 @@ public final class GroupDirectory {
         if (group == null) {
             return;
         }
-        loads.addGroup(group.members(), getPrimaryHint(group).node(), getStoredBytes(group.groupId()));
+        loads.addGroup(
+                group.members(),
+                getPrimaryHint(group).node(),
+                getStoredBytes(group.groupId()),
+                getRequestRate(group.groupId()));
         groupIdsByNamespace
                 .computeIfAbsent(group.namespace(), _ -> new TreeSet<>())
                 .add(group.groupId());
@@ -129,7 +142,11 @@ public final class GroupDirectory {
         if (group == null) {
             return;
         }
-        loads.removeGroup(group.members(), getPrimaryHint(group).node(), getStoredBytes(group.groupId()));
+        loads.removeGroup(
+                group.members(),
+                getPrimaryHint(group).node(),
+                getStoredBytes(group.groupId()),
+                getRequestRate(group.groupId()));
         groupIdsByNamespace.computeIfPresent(group.namespace(), (_, groupIds) -> {
             groupIds.remove(group.groupId());
             return groupIds.isEmpty() ? null : groupIds;

@@ -16,6 +16,7 @@ public final class LoadTable {
         private int replicaCount;
         private int primaryCount;
         private long storedBytes;
+        private long requestRate;
 
         public int getReplicaCount() {
             return replicaCount;
@@ -27,6 +28,11 @@ public final class LoadTable {
 
         public long getStoredBytes() {
             return storedBytes;
+        }
+
+        /** Returns the requests per second of the groups whose primary is on this node. */
+        public long getRequestRate() {
+            return requestRate;
         }
 
         /** Returns the number of distinct nodes that share a group with this one. */
@@ -43,21 +49,22 @@ public final class LoadTable {
         return loads.getOrDefault(node, NO_LOAD);
     }
 
-    public void addGroup(List<String> members, String primary, long storedBytes) {
-        updateLoads(members, primary, storedBytes, 1);
+    public void addGroup(List<String> members, String primary, long storedBytes, long requestRate) {
+        updateLoads(members, primary, storedBytes, requestRate, 1);
     }
 
     /** Reverses {@link #addGroup} with the same arguments. */
-    public void removeGroup(List<String> members, String primary, long storedBytes) {
-        updateLoads(members, primary, storedBytes, -1);
+    public void removeGroup(List<String> members, String primary, long storedBytes, long requestRate) {
+        updateLoads(members, primary, storedBytes, requestRate, -1);
     }
 
-    private void updateLoads(List<String> members, String primary, long storedBytes, int sign) {
+    private void updateLoads(List<String> members, String primary, long storedBytes, long requestRate, int sign) {
         for (String member : members) {
             NodeLoad load = loads.computeIfAbsent(member, _ -> new NodeLoad());
             load.replicaCount += sign;
             load.primaryCount += member.equals(primary) ? sign : 0;
             load.storedBytes += sign * storedBytes;
+            load.requestRate += member.equals(primary) ? sign * requestRate : 0;
             for (String peer : members) {
                 if (!peer.equals(member) && load.sharedGroupCounts.merge(peer, sign, Integer::sum) == 0) {
                     load.sharedGroupCounts.remove(peer);

@@ -10,6 +10,7 @@ import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.PrimaryHint;
 import io.viewstamp.management.ReplicaController;
 import io.viewstamp.management.detector.FailureDetector;
+import io.viewstamp.management.detector.NodeConditions;
 import io.viewstamp.management.gossip.Disseminator;
 import io.viewstamp.management.gossip.EntryRules;
 import io.viewstamp.management.gossip.EntryStore;
@@ -52,6 +53,7 @@ public final class GossipManager implements Manager {
     private final Prober prober;
     private final Disseminator disseminator;
     private final FailureDetector detector;
+    private final NodeConditions conditions;
     private final MemberSelector selector;
     private final PermitIssuer permitIssuer;
     private final MoveCoordinator coordinator;
@@ -76,12 +78,13 @@ public final class GossipManager implements Manager {
         intents = new Intents(host, store);
         prober = new Prober(host, messenger, store, membership, intents, settings.seeds());
         disseminator = new Disseminator(host, messenger, store, membership);
-        detector = new FailureDetector(settings, host, messenger, this::onVerdictChanged);
-        ClusterView cluster = new ClusterView(settings, membership, directory, intents, detector);
+        supervisor = new ReplicaSupervisor(settings.name(), host, controller, directory);
+        conditions = new NodeConditions(settings.name(), host, supervisor::isAnyLoading);
+        detector = new FailureDetector(settings, host, messenger, conditions, this::onVerdictChanged);
+        ClusterView cluster = new ClusterView(settings, membership, directory, intents, detector, conditions);
         selector = new MemberSelector(host, cluster);
         permitIssuer = new PermitIssuer(host, messenger, controller, cluster);
         coordinator = new MoveCoordinator(host, messenger, controller, cluster, selector);
-        supervisor = new ReplicaSupervisor(settings.name(), controller, directory);
         placementLoop = new PlacementLoop(host, supervisor, coordinator, this::onReportsRefreshed);
     }
 
@@ -96,6 +99,7 @@ public final class GossipManager implements Manager {
         startedEmpty = getClusterId() == 0;
         membership.start(controller.getFreeBytes());
         prober.start();
+        conditions.start();
         detector.start();
         updateWatches();
         placementLoop.runSoon();
@@ -261,6 +265,11 @@ public final class GossipManager implements Manager {
     @Override
     public long getStoredBytes(long groupId) {
         return directory.getStoredBytes(groupId);
+    }
+
+    @Override
+    public long getRequestRate(long groupId) {
+        return directory.getRequestRate(groupId);
     }
 
     @Override

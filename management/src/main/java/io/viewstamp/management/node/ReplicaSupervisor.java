@@ -3,6 +3,7 @@ package io.viewstamp.management.node;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.LocalReplica;
 import io.viewstamp.management.LocalReplica.Phase;
+import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ReplicaController;
 import io.viewstamp.management.StartMode;
 import io.viewstamp.management.gossip.GroupDirectory;
@@ -17,15 +18,18 @@ import java.util.TreeSet;
 /** Keeps the local replicas and the descriptors in agreement; whichever knows the later epoch informs the other. */
 final class ReplicaSupervisor {
     private final String ownName;
+    private final ManagerHost host;
     private final ReplicaController controller;
     private final GroupDirectory directory;
     private final Map<Long, LocalReplica> replicas = new TreeMap<>();
+    private final RequestRates requestRates = new RequestRates();
 
     /** The groups that reported a change during the current collection, whose collected reports may be older. */
     private final Set<Long> changedGroupIds = new TreeSet<>();
 
-    ReplicaSupervisor(String ownName, ReplicaController controller, GroupDirectory directory) {
+    ReplicaSupervisor(String ownName, ManagerHost host, ReplicaController controller, GroupDirectory directory) {
         this.ownName = ownName;
+        this.host = host;
         this.controller = controller;
         this.directory = directory;
     }
@@ -45,6 +49,7 @@ final class ReplicaSupervisor {
                     replicas.put(report.groupId(), report);
                 }
             }
+            requestRates.recordCounts(reports, host.getNanoTime());
             Set<Long> groupIds = new TreeSet<>(replicas.keySet());
             groupIds.addAll(directory.getOwnGroupIds());
             groupIds.forEach(this::reconcileGroup);
@@ -78,7 +83,8 @@ final class ReplicaSupervisor {
                     false,
                     replica.protocolBytes()));
         } else if (replica.serving()) {
-            directory.publishOwnHint(group, replica.view(), replica.storedBytes());
+            long requestRate = requestRates.findRate(groupId).orElse(directory.getRequestRate(groupId));
+            directory.publishOwnHint(group, replica.view(), replica.storedBytes(), requestRate);
         }
     }
 
@@ -91,6 +97,12 @@ final class ReplicaSupervisor {
             }
         }
         return groups;
+    }
+
+    /** Returns true if a replica is loading or recovering, or has yet to start. */
+    boolean isAnyLoading() {
+        return !replicas.keySet().containsAll(directory.getOwnGroupIds())
+                || replicas.values().stream().anyMatch(LocalReplica::loading);
     }
 
     boolean isAnyServingWithBackups() {

@@ -39,6 +39,11 @@ final class Backoffs {
         }
     }
 
+    /** For a refusal that is expected to repeat, and so never leads to an exclusion. */
+    void postponeNode(String node) {
+        backoffs.put(node, new Backoff(host.getNanoTime() + BUSY_NANOS, 0, false));
+    }
+
     void excludeNode(String node) {
         backoffs.put(node, new Backoff(host.getNanoTime() + EXCLUSION_NANOS, 0, true));
     }

@@ -5,17 +5,14 @@ import static io.viewstamp.management.placement.ClusterView.REPLICA_WEIGHT;
 import io.viewstamp.management.placement.MemberSelector.Candidate;
 import io.viewstamp.management.placement.Step.Claim;
 import io.viewstamp.management.placement.Step.Reason;
-import io.viewstamp.management.wire.MemberEntry;
 import io.viewstamp.management.wire.PermitKind;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans optional steps. Each one lowers, in this order of priority, a group's zone overlap, the sum of squared node
- * weights, or the sum of squared primary counts, and worsens none before it. The permits verify that against the two
- * nodes' own views, so balancing terminates even though planners see stale loads.
+ * Plans optional moves of replicas. Each one lowers a group's zone overlap, or else keeps it and lowers the sum of
+ * squared node weights. The permits verify that against the two nodes' own views, so balancing terminates even though
+ * planners see stale loads.
  */
 final class BalancePlanner {
     /** A move must narrow the difference by this margin, so that small changes of size move nothing. */
@@ -23,9 +20,6 @@ final class BalancePlanner {
 
     /** How far a node's weight may be from the planner's view of it. Twice this is less than the minimum gain. */
     private static final long WEIGHT_TOLERANCE = REPLICA_WEIGHT / 8;
-
-    /** In replicas or primaries; it admits the mean and one more or fewer. */
-    private static final double MAX_TOLERATED_DEVIATION = 1.5;
 
     private final ClusterView cluster;
     private final MemberSelector selector;
@@ -42,7 +36,9 @@ final class BalancePlanner {
     Step planReplicaMove(List<LedGroup> groups) {
         Step bestStep = null;
         long bestGain = MIN_GAIN_WEIGHT - 1;
-        boolean balanced = areAllNearMean(node -> (double) cluster.getNodeWeight(node) / REPLICA_WEIGHT);
+        boolean balanced = Distribution.measureNodes(
+                        cluster, node -> (double) cluster.getNodeWeight(node) / REPLICA_WEIGHT)
+                .areAllNearMean();
         for (LedGroup group : groups) {
             for (String source : group.getBackups()) {
                 if (!backoffs.isAvailable(source)) {
@@ -71,43 +67,6 @@ final class BalancePlanner {
             }
         }
         return bestStep;
-    }
-
-    /** Returns a transfer to the backup with the fewest primaries, if it has at least two fewer than this node. */
-    @Nullable
-    Step planPrimaryTransfer(List<LedGroup> groups) {
-        if (areAllNearMean(node -> cluster.getLoad(node).getPrimaryCount())) {
-            return null;
-        }
-        int limit = cluster.getLoad(cluster.getOwnName()).getPrimaryCount() - 2;
-        Step bestStep = null;
-        int bestCount = limit + 1;
-        for (LedGroup group : groups) {
-            for (String backup : group.getBackups()) {
-                int primaryCount = cluster.getLoad(backup).getPrimaryCount();
-                if (primaryCount < bestCount && backoffs.isAvailable(backup)) {
-                    bestCount = primaryCount;
-                    Claim claim = new Claim(backup, PermitKind.ACCEPT_PRIMARY, limit);
-                    bestStep = Step.createTransfer(group.descriptor(), Reason.BALANCE, backup, List.of(claim));
-                }
-            }
-        }
-        return bestStep;
-    }
-
-    /**
-     * Within the tolerance a move gains less than its epoch or view change costs. The test covers all nodes, because a
-     * primary may reach a distant node only through a chain of transfers between nodes that are near the mean.
-     */
-    private boolean areAllNearMean(ToDoubleFunction<String> metric) {
-        DoubleSummaryStatistics values = cluster.membership().getEntries().stream()
-                .map(MemberEntry::getName)
-                .filter(cluster::acceptsReplicas)
-                .mapToDouble(metric)
-                .summaryStatistics();
-        double mean = values.getAverage();
-        double deviation = Math.max(values.getMax() - mean, mean - values.getMin());
-        return deviation < Math.min(MAX_TOLERATED_DEVIATION, mean / 4);
     }
 
     /** A node with too many bytes must release large replicas; otherwise it ends with only those. */

@@ -4,6 +4,7 @@ import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member.State;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.detector.FailureDetector;
+import io.viewstamp.management.detector.NodeConditions;
 import io.viewstamp.management.gossip.GroupDirectory;
 import io.viewstamp.management.gossip.Intents;
 import io.viewstamp.management.gossip.LoadTable.NodeLoad;
@@ -17,7 +18,8 @@ public record ClusterView(
         Membership membership,
         GroupDirectory directory,
         Intents intents,
-        FailureDetector detector) {
+        FailureDetector detector,
+        NodeConditions conditions) {
 
     /**
      * The weight of an empty replica, in bytes. A node's weight is the sum of its replicas' weights, so that one

@@ -56,7 +56,7 @@ public final class MemberSelector {
         members.sort(Comparator.comparingInt(this::countPrimaries));
         if (members.size() == replicaCount && replicaCount > 0 && reservations.size() < MAX_RESERVATION_COUNT) {
             reservations.put(namespace, new Reservation(List.copyOf(members), host.getNanoTime() + RESERVATION_NANOS));
-            reservedLoads.addGroup(members, members.getFirst(), 0);
+            reservedLoads.addGroup(members, members.getFirst(), 0, 0);
         }
         return members;
     }
@@ -65,7 +65,7 @@ public final class MemberSelector {
         Reservation reservation = reservations.remove(namespace);
         if (reservation != null) {
             reservedLoads.removeGroup(
-                    reservation.members(), reservation.members().getFirst(), 0);
+                    reservation.members(), reservation.members().getFirst(), 0, 0);
         }
     }
 

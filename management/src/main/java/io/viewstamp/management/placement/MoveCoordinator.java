@@ -75,9 +75,14 @@ public final class MoveCoordinator {
     private final Messenger messenger;
     private final ReplicaController controller;
     private final ClusterView cluster;
-    private final Backoffs backoffs;
+    private final Backoffs replicaBackoffs;
+
+    /** Separate, because a node that paces its new primaries still accepts replicas. */
+    private final Backoffs transferBackoffs;
+
     private final RepairPlanner repairPlanner;
     private final BalancePlanner balancePlanner;
+    private final TransferPlanner transferPlanner;
     private final Map<Long, Move> moves = new LinkedHashMap<>();
     private Map<Long, LedGroup> ledGroups = Map.of();
     private long lastGroupSetChangeNanos;
@@ -94,9 +99,11 @@ public final class MoveCoordinator {
         this.messenger = messenger;
         this.controller = controller;
         this.cluster = cluster;
-        backoffs = new Backoffs(host);
-        repairPlanner = new RepairPlanner(cluster, selector, backoffs, this::countPrimaries);
-        balancePlanner = new BalancePlanner(cluster, selector, backoffs);
+        replicaBackoffs = new Backoffs(host);
+        transferBackoffs = new Backoffs(host);
+        repairPlanner = new RepairPlanner(cluster, selector, replicaBackoffs, this::countPrimaries);
+        balancePlanner = new BalancePlanner(cluster, selector, replicaBackoffs);
+        transferPlanner = new TransferPlanner(cluster, transferBackoffs);
         lastGroupSetChangeNanos = host.getNanoTime();
         lastActivityNanos = lastGroupSetChangeNanos - BALANCE_DELAY_NANOS;
         nextBalanceSearchNanos = lastGroupSetChangeNanos;
@@ -153,12 +160,15 @@ public final class MoveCoordinator {
             return;
         }
         if (!response.getGranted()) {
-            backoffs.recordRefusal(sender);
+            switch (move.step.action()) {
+                case RECONFIGURE -> replicaBackoffs.recordRefusal(sender);
+                case TRANSFER_PRIMARY -> transferBackoffs.postponeNode(sender);
+            }
             abandonMove(move);
         } else if (sender.equals(move.getRequestedClaims().getLast().node())) {
             move.lastAnswerNanos = host.getNanoTime();
             if (!move.isGranted()) {
-                backoffs.recordGrant(sender);
+                getBackoffs(move.step).recordGrant(sender);
                 move.grantedCount++;
                 advanceMove(move);
             }
@@ -182,7 +192,8 @@ public final class MoveCoordinator {
             } else if (timedOut) {
                 LOG.warn("Move of group {} to {} timed out", step.group().groupId(), step.members());
                 if (!step.claims().isEmpty()) {
-                    backoffs.excludeNode(move.getRequestedClaims().getLast().node());
+                    getBackoffs(step)
+                            .excludeNode(move.getRequestedClaims().getLast().node());
                 }
                 abandonMove(move);
             } else if (isObsolete(move, group)) {
@@ -230,14 +241,18 @@ public final class MoveCoordinator {
                 !cluster.intents().getTargetMembers(group.getGroupId()).isEmpty()
                         || !group.getMembers().stream()
                                 .allMatch(node -> cluster.isActive(node) && group.isHealthy(node, cluster)));
-        boolean allEligible = groups.size() == idleGroups.size();
+        // No gossip announces that a member has caught up or is no longer impaired.
+        boolean allEligible = groups.size() == idleGroups.size()
+                && groups.stream()
+                        .flatMap(group -> group.getBackups().stream())
+                        .noneMatch(cluster.conditions()::isImpaired);
         groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         if (countMoves(Action.RECONFIGURE, true) == 0) {
             startMove(balancePlanner.planReplicaMove(groups));
             groups.removeIf(group -> moves.containsKey(group.getGroupId()));
         }
         if (countMoves(Action.TRANSFER_PRIMARY, true) == 0) {
-            startMove(balancePlanner.planPrimaryTransfer(groups));
+            startMove(transferPlanner.planTransfer(groups));
         }
         if (allEligible && !isActive()) {
             nextBalanceSearchNanos = host.getNanoTime() + BALANCE_SEARCH_INTERVAL_NANOS;
@@ -312,6 +327,10 @@ public final class MoveCoordinator {
         List<String> issuers =
                 move.getRequestedClaims().stream().map(Claim::node).toList();
         messenger.sendToAll(issuers, Envelope.newBuilder().setPermitRelease(groupId));
+    }
+
+    private Backoffs getBackoffs(Step step) {
+        return step.action() == Action.TRANSFER_PRIMARY ? transferBackoffs : replicaBackoffs;
     }
 
     private long countMoves(Action action, boolean balancing) {

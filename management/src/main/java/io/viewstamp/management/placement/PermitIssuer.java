@@ -29,6 +29,7 @@ public final class PermitIssuer {
     private final ReplicaController controller;
     private final ClusterView cluster;
     private final Map<Long, Permit> permits = new LinkedHashMap<>();
+    private final TransferPacer transferPacer;
     private boolean closed;
 
     public PermitIssuer(ManagerHost host, Messenger messenger, ReplicaController controller, ClusterView cluster) {
@@ -36,6 +37,7 @@ public final class PermitIssuer {
         this.messenger = messenger;
         this.controller = controller;
         this.cluster = cluster;
+        transferPacer = new TransferPacer(host.getNanoTime());
     }
 
     /** Refuses all further requests, because the process is about to exit. */
@@ -54,7 +56,7 @@ public final class PermitIssuer {
                 && previous.request().getMoveId() == request.getMoveId();
         boolean granted = group != null
                 && isApplicable(request, group)
-                && (renewal || hasCapacity(request))
+                && (renewal || (hasCapacity(request) && tryAdmitPrimary(request)))
                 && tryReserveRoom(request);
         if (group != null && granted) {
             permits.put(groupId, new Permit(sender, request, host.getNanoTime() + LEASE_NANOS));
@@ -86,9 +88,18 @@ public final class PermitIssuer {
                 && switch (request.getKind()) {
                     case RELEASE_REPLICA -> isMember;
                     case ACCEPT_REPLICA -> available && !isMember;
-                    case ACCEPT_PRIMARY -> available && isMember;
+                    case ACCEPT_PRIMARY ->
+                        available && isMember && !cluster.conditions().isImpaired(ownName);
                     case PERMIT_KIND_UNSPECIFIED, UNRECOGNIZED -> false;
                 };
+    }
+
+    private boolean tryAdmitPrimary(PermitRequest request) {
+        return request.getKind() != PermitKind.ACCEPT_PRIMARY
+                || transferPacer.tryAdmitTransfer(
+                        cluster.directory().getRequestRate(request.getGroup().getGroupId()),
+                        cluster.getLoad(cluster.getOwnName()).getRequestRate(),
+                        host.getNanoTime());
     }
 
     /** Planners choose by gossip, so several may count on the same free bytes. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The primary never removes itself; it hands over its role, and its successor removes it.
  */
 final class RepairPlanner {
+    /** In requests per second. From this rate on, a new primary needs compiled code and the clients' connections. */
+    private static final long MIN_BUSY_GROUP_RATE = 50;
+
     private final ClusterView cluster;
     private final MemberSelector selector;
     private final Backoffs backoffs;
@@ -71,9 +74,13 @@ final class RepairPlanner {
     /** Plans a transfer to the best healthy one of {@code backups}, or returns null if there is none. */
     @Nullable
     Step planTransfer(LedGroup group, Reason reason, List<String> backups) {
+        boolean busy = cluster.directory().getRequestRate(group.getGroupId()) >= MIN_BUSY_GROUP_RATE;
         return backups.stream()
                 .filter(node -> group.isHealthy(node, cluster))
                 .min(Comparator.comparing((String node) -> !cluster.isActive(node))
+                        .thenComparing(node -> cluster.conditions().isImpaired(node))
+                        .thenComparing(node -> busy && cluster.conditions().isWarmingUp(node))
+                        .thenComparing(node -> busy && !node.equals(group.getSuccessor()))
                         .thenComparingInt(primaryCounts))
                 .map(node -> Step.createTransfer(group.descriptor(), reason, node, List.of()))
                 .orElse(null);

@@ -21,6 +21,7 @@ import io.viewstamp.server.control.ControlProto.Reply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -181,6 +182,11 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
+        public long getLoopDelayNanos() {
+            return dataPlane.getLoopDelayNanos();
+        }
+
+        @Override
         public Traffic pollTraffic(String node) {
             Traffic otherwise = dataPlane.pollAwaited(node) ? Traffic.AWAITED : Traffic.NONE;
             return dataPlane.pollReceived(node) ? Traffic.RECEIVED : otherwise;
@@ -209,6 +215,11 @@ public final class ClusterController implements ControlPlane {
         @Override
         public void onReachabilityChanged(String node, boolean reachable) {
             dataPlane.setReachable(node, reachable);
+        }
+
+        @Override
+        public void onImpairedNodesChanged(Set<String> nodes) {
+            dataPlane.setImpairedNodes(nodes);
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.viewstamp.management.ReplicaController;
 import io.viewstamp.management.StartMode;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.DataPlane.HostedReplica;
 import java.util.HashSet;
@@ -48,7 +49,10 @@ final class ReplicaAdapter implements ReplicaController {
                 report.serving(),
                 report.caughtUpBackups(),
                 replica.info().getStoredBytes(),
-                replica.copyBytes());
+                replica.copyBytes(),
+                report.status() == ReplicaStatus.RECOVERING
+                        || (replica.loading() && phase != LocalReplica.Phase.RETIRED),
+                replica.requestCount());
     }
 
     @Override

@@ -42,6 +42,7 @@ final class GroupRequests {
 
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
+    private long requestCount;
 
     GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
         this.group = group;
@@ -81,6 +82,7 @@ final class GroupRequests {
         } else if (existing != null) {
             caller.getSource().abort("request id=" + request.getId() + " is already open");
         } else {
+            requestCount++;
             if (request.hasRenewSessions()) {
                 reports.onRenewal(request.getRenewSessions());
             }
@@ -162,6 +164,10 @@ final class GroupRequests {
             awaitingSinceNanos = nowNanos;
         }
         return nowNanos - awaitingSinceNanos < maxParkNanos;
+    }
+
+    long getRequestCount() {
+        return requestCount;
     }
 
     boolean hasParkedRequests() {

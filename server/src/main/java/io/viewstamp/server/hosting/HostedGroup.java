@@ -415,7 +415,9 @@ final class HostedGroup implements ReplicaHost {
             }
         });
         long copyBytes = Math.max(budget.getUsage().getSnapshotBytes(), checkpoints.getMeasuredBytes());
-        return report == null ? null : new HostedReplica(groupId, report, state.isLoading(), info[0], copyBytes);
+        return report == null
+                ? null
+                : new HostedReplica(groupId, report, state.isLoading(), info[0], copyBytes, requests.getRequestCount());
     }
 
     boolean isServing() {
@@ -498,6 +500,11 @@ final class HostedGroup implements ReplicaHost {
     @Override
     public boolean isReachable(String node) {
         return replicaLoop.isReachable(node);
+    }
+
+    @Override
+    public boolean isImpaired(String node) {
+        return replicaLoop.isImpaired(node);
     }
 
     @Override

@@ -112,6 +112,18 @@ final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public void setImpairedNodes(Set<String> nodes) {
+        for (ReplicaLoop replicaLoop : replicaLoops) {
+            controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setImpairedNodes(nodes));
+        }
+    }
+
+    @Override
+    public long getLoopDelayNanos() {
+        return replicaLoops.stream().mapToLong(ReplicaLoop::getDelayNanos).max().orElseThrow();
+    }
+
+    @Override
     public long getSyncStallNanos() {
         return context.storage().getSyncAgeNanos();
     }

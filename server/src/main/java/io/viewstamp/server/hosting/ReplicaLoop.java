@@ -45,15 +45,16 @@ final class ReplicaLoop {
     private final Set<String> unreachableNodes = new HashSet<>();
     private final RouteNotifier routeNotifier = new RouteNotifier();
     private final StallMeter stallMeter = new StallMeter();
+    private Set<String> impairedNodes = Set.of();
     private int runningCheckpointCount;
     private long tickCount;
-    private long lastTickDelayNanos;
     private boolean storageBacklogged;
     private boolean reported;
 
-    // A loop without groups has no tick. Other threads read these three fields.
+    // A loop without groups has no tick. Other threads read these fields.
     private volatile boolean ticking;
     private volatile long nextTickNanos;
+    private volatile long lastTickDelayNanos;
     private volatile long nextWatchdogNanos;
 
     ReplicaLoop(Loop loop, int loopCount, HostingContext context, AtomicLong nodeHistoryBytes) {
@@ -196,6 +197,12 @@ final class ReplicaLoop {
         return ticking ? Math.min(nextTickNanos, nowNanos - Math.max(0, lastTickDelayNanos)) : nowNanos;
     }
 
+    /** Returns how late this loop runs its timers. Callable from any thread. */
+    long getDelayNanos() {
+        long arrivalNanos = estimateArrivalNanos();
+        return loop.getNanoTime() - arrivalNanos;
+    }
+
     /** Callable from any thread. */
     boolean isTickOverdue() {
         return ticking && loop.getNanoTime() - nextTickNanos > MAX_TICK_DELAY_NANOS;
@@ -219,6 +226,14 @@ final class ReplicaLoop {
 
     boolean isReachable(String node) {
         return !unreachableNodes.contains(node);
+    }
+
+    boolean isImpaired(String node) {
+        return impairedNodes.contains(node);
+    }
+
+    void setImpairedNodes(Set<String> nodes) {
+        impairedNodes = nodes;
     }
 
     void setReachable(String node, boolean reachable) {

@@ -1,0 +1,55 @@
+# Where primaries go
+
+**Problem.** The balancer evened out primary counts as fast as it could, 10 s after a node's arrival. The node was then still loading
+replicas and compiling, and the p99 of all operations rose to 1-7 s. It also moved primaries onto a slow disk, and SIGTERM gave
+primaries to the member with the fewest, which in a rolling restart is the one that has just started. Equal counts left the busiest
+node with up to 1.9 times the mean request rate.
+
+## Impaired nodes
+
+Heartbeats carry whether a replica is loading or recovering, and the 90th percentile of 50 samples of the loop delay and of the age
+of the current sync. Gossip was rejected for this: the condition changes within seconds, and only a node's peers need it.
+Slow is relative, so a cluster of equally slow disks still balances.
+
+A view change skips an impaired member, but only in its first attempt: that member may be the only one that reaches a quorum.
+Its reference is the median node, since members that compared with themselves would choose different views.
+
+## Pacing
+
+The destination paces transfers, since it alone sees all of them. It pauses after each, by up to 5 s, in proportion to the growth of its
+rate. A delay before each, which rises with the group's rate, lets the least busy group win among several sources without a queue.
+A fixed 5 s per transfer was rejected by arithmetic: 60 primaries would take 5 minutes, idle ones too.
+
+## Rates and counts
+
+One weight for both, as for replicas and bytes, would leave the hottest group alone on its node, far from the mean count. So counts come
+first, and rates use only the tolerance of the counts. Where that is used up, a node gives the busy one a nearly idle group and gets a busier one back.
+
+`PrimaryPlacementTest`, on a simulated clock with Zipf rates and 30% noise each second. The busiest node's rate is a multiple of its lower bound,
+which is the mean rate or that of the hottest group:
+
+| Nodes, groups | Counts only | With rates | Transfers in the first 2 minutes | In the next 2 |
+|---|---|---|---|---|
+| 3, 60 | 1.54 | 1.27 | 9 | 0 |
+| 6, 300 | 1.44 | 1.21 | 43 | 0 |
+| 6, 300, another seed | 1.89 | 1.19 | 51 | 0 |
+| 18, 90 | 1.14 | 1.10 | 18 | 0 |
+
+**What failed.**
+- With a single threshold of 1.2 times the mean, noise started three more transfers after 105 stable seconds. A node now starts at 1.25 and stops at 1.1.
+- I expected every case to end below 1.25. The first row stops earlier: it has no group idle enough for an exchange.
+- A search that found nothing slept for 30 s or until gossip changed, and so missed the end of an impairment.
+
+## Successors
+
+Clients hold a standby connection to the member after the primary, so a choice by rate at the failure would cost handshakes.
+The order in which groups are created already spreads the successors. With 300 groups, the largest share of a node's primaries that one survivor gets:
+
+| Nodes | Mean over the nodes | Worst node | Even spread |
+|---|---|---|---|
+| 3 | 53% | 56% | 50% |
+| 6 | 33% | 42% | 20% |
+| 60 | 33% | 80% | 20% |
+
+No mechanism was added. **Limit:** two hot groups of one node can have the same successor, and balancing waits until the failed node
+has returned or is replaced.

@@ -1,0 +1,156 @@
+package io.viewstamp.management.placement;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.placement.Step.Claim;
+import io.viewstamp.management.placement.Step.Reason;
+import io.viewstamp.management.wire.MemberEntry;
+import io.viewstamp.management.wire.PermitKind;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the transfers that balance primaries: first their counts, then their request rates. While a count is outside the
+ * tolerance, a transfer for the rates never raises the sum of squared counts, and afterwards it keeps all counts inside.
+ * So neither goal undoes the other. See journal/primary-placement.md.
+ */
+final class TransferPlanner {
+    /** In requests per second. Below it, a node gains nothing from a transfer. */
+    private static final long MIN_SOURCE_RATE = 1000;
+
+    /** A node starts to give away groups at this multiple of the mean rate. */
+    private static final double START_RATIO = 1.25;
+
+    /** It stops at this lower multiple, so that noise does not make it start again. */
+    private static final double STOP_RATIO = 1.1;
+
+    /** The destination stays below this share of the source's rate, so that noise does not reverse a transfer. */
+    private static final double MAX_DESTINATION_SHARE = 0.85;
+
+    /** A group with a smaller share of its node's rate is not worth a view change. */
+    private static final double MIN_GROUP_SHARE = 0.01;
+
+    /** A group with a larger share stays, because moving the node's other groups disturbs fewer clients. */
+    private static final double MAX_GROUP_SHARE = 0.5;
+
+    private record Transfer(GroupDescriptor group, long groupRate, String destination) {}
+
+    private final ClusterView cluster;
+    private final Backoffs backoffs;
+    private Set<String> busyNodes = Set.of();
+
+    TransferPlanner(ClusterView cluster, Backoffs backoffs) {
+        this.cluster = cluster;
+        this.backoffs = backoffs;
+    }
+
+    /** Returns the next transfer among {@code groups}, all of whose members are healthy. */
+    @Nullable
+    Step planTransfer(List<LedGroup> groups) {
+        List<Transfer> transfers = groups.stream()
+                .flatMap(group -> group.getBackups().stream()
+                        .filter(node -> backoffs.isAvailable(node)
+                                && !cluster.conditions().isImpaired(node))
+                        .map(node -> new Transfer(
+                                group.descriptor(), cluster.directory().getRequestRate(group.getGroupId()), node)))
+                .toList();
+        Distribution counts = Distribution.measureNodes(cluster, this::getPrimaryCount);
+        return planForCounts(transfers, counts)
+                .or(() -> planForRates(transfers, counts))
+                .orElse(null);
+    }
+
+    /** Gives the least busy group to the backup with the fewest primaries, if it has at least two fewer. */
+    private Optional<Step> planForCounts(List<Transfer> transfers, Distribution counts) {
+        if (counts.areAllNearMean()) {
+            return Optional.empty();
+        }
+        int countLimit = getPrimaryCount(cluster.getOwnName()) - 2;
+        return transfers.stream()
+                .filter(transfer -> getPrimaryCount(transfer.destination()) <= countLimit)
+                .min(Comparator.comparingInt((Transfer transfer) -> getPrimaryCount(transfer.destination()))
+                        .thenComparingLong(Transfer::groupRate))
+                .map(transfer -> createStep(transfer, countLimit));
+    }
+
+    private Optional<Step> planForRates(List<Transfer> transfers, Distribution counts) {
+        String ownName = cluster.getOwnName();
+        long ownRate = getNodeRate(ownName);
+        updateBusyNodes();
+        List<Transfer> allowed = transfers.stream()
+                .filter(transfer -> cluster.conditions().hasReport(transfer.destination())
+                        && keepsCountsBalanced(ownName, transfer.destination(), counts))
+                .toList();
+        return allowed.stream()
+                .filter(transfer -> improvesRates(transfer.groupRate(), ownName, transfer.destination()))
+                // Half of the decrease in the sum of squared rates.
+                .max(Comparator.comparingLong(transfer ->
+                        transfer.groupRate() * (ownRate - getNodeRate(transfer.destination()) - transfer.groupRate())))
+                .or(() -> allowed.stream()
+                        .filter(transfer -> startsExchange(transfer, counts))
+                        .min(Comparator.comparingLong(Transfer::groupRate)))
+                .map(transfer -> createStep(transfer, getPrimaryCount(transfer.destination())));
+    }
+
+    /**
+     * Returns true if only the counts keep the destination from giving this node a busy group. The group of {@code
+     * transfer} corrects the counts, and its rate is too low for the destination to return it instead.
+     */
+    private boolean startsExchange(Transfer transfer, Distribution counts) {
+        String ownName = cluster.getOwnName();
+        String peer = transfer.destination();
+        long peerRate = getNodeRate(peer);
+        return busyNodes.contains(peer)
+                && transfer.groupRate() < peerRate * MIN_GROUP_SHARE / 2
+                && !keepsCountsBalanced(peer, ownName, counts)
+                && cluster.directory().getOwnGroupIds().stream()
+                        .map(cluster.directory()::findDescriptor)
+                        .filter(Objects::nonNull)
+                        .filter(group ->
+                                cluster.directory().getPrimaryHint(group).node().equals(peer))
+                        .mapToLong(group -> cluster.directory().getRequestRate(group.groupId()))
+                        .anyMatch(groupRate -> improvesRates(groupRate, peer, ownName));
+    }
+
+    private boolean keepsCountsBalanced(String source, String destination, Distribution counts) {
+        int sourceCount = getPrimaryCount(source);
+        int destinationCount = getPrimaryCount(destination);
+        return counts.areAllNearMean()
+                ? counts.isNearMean(sourceCount - 1) && counts.isNearMean(destinationCount + 1)
+                : sourceCount > destinationCount;
+    }
+
+    private boolean improvesRates(long groupRate, String source, String destination) {
+        long sourceRate = getNodeRate(source);
+        return busyNodes.contains(source)
+                && groupRate >= sourceRate * MIN_GROUP_SHARE
+                && groupRate <= sourceRate * MAX_GROUP_SHARE
+                && getNodeRate(destination) + groupRate <= sourceRate * MAX_DESTINATION_SHARE;
+    }
+
+    private void updateBusyNodes() {
+        double meanRate = Distribution.measureNodes(cluster, this::getNodeRate).mean();
+        busyNodes = cluster.membership().getEntries().stream()
+                .map(MemberEntry::getName)
+                .filter(node -> getNodeRate(node)
+                        >= Math.max(MIN_SOURCE_RATE, meanRate * (busyNodes.contains(node) ? STOP_RATIO : START_RATIO)))
+                .collect(Collectors.toSet());
+    }
+
+    private static Step createStep(Transfer transfer, int countLimit) {
+        Claim claim = new Claim(transfer.destination(), PermitKind.ACCEPT_PRIMARY, countLimit);
+        return Step.createTransfer(transfer.group(), Reason.BALANCE, transfer.destination(), List.of(claim));
+    }
+
+    private int getPrimaryCount(String node) {
+        return cluster.getLoad(node).getPrimaryCount();
+    }
+
+    private long getNodeRate(String node) {
+        return cluster.getLoad(node).getRequestRate();
+    }
+}

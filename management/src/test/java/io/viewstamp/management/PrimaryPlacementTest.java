@@ -1,0 +1,216 @@
+package io.viewstamp.management;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.management.OracleProtocol.Group;
+import io.viewstamp.management.OracleProtocol.Transfer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PrimaryPlacementTest {
+    private static final double HOTTEST_GROUP_RATE = 23_000;
+
+    enum Impairment {
+        LOADING,
+        LATE_LOOPS,
+        SLOW_SYNCS;
+
+        void setActive(TestNode node, boolean active) {
+            long delayNanos = active ? ofMillis(80).toNanos() : 0;
+            switch (this) {
+                case LOADING -> node.loading = active;
+                case LATE_LOOPS -> node.loopDelayNanos = delayNanos;
+                case SLOW_SYNCS -> node.syncStallNanos = delayNanos;
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void restartedNodeGetsNoPrimaryWhileItIsImpaired(Impairment impairment) {
+        TestCluster cluster = TestCluster.create(1, 3, 15);
+        TestNode node = restartNode(cluster, 2);
+        impairment.setActive(node, true);
+        cluster.runFor(ofSeconds(60));
+        assertThat(listLedGroups(cluster, node)).isEmpty();
+        assertThat(cluster.getRunningNodes())
+                .allSatisfy(observer -> assertThat(observer.impairedNodes).containsExactly(node.name));
+
+        impairment.setActive(node, false);
+        cluster.runUntil(ofSeconds(10), () -> listLedGroups(cluster, node).size() >= 4);
+        assertThat(cluster.getRunningNodes()).allMatch(observer -> observer.impairedNodes.isEmpty());
+    }
+
+    @Test
+    void equallySlowDisksDoNotStopBalancing() {
+        TestCluster cluster = TestCluster.create(2, 3, 15);
+        cluster.getRunningNodes().forEach(node -> Impairment.SLOW_SYNCS.setActive(node, true));
+        TestNode node = restartNode(cluster, 2);
+        cluster.runUntil(ofSeconds(20), () -> listLedGroups(cluster, node).size() >= 4);
+    }
+
+    @Test
+    void failbackIsGradualStartsWithTheLeastBusyGroupsAndStopsWhileTheNodeIsSlow() {
+        TestCluster cluster = TestCluster.create(3, 3, 30);
+        startZipfLoad(cluster, 0);
+        cluster.runFor(ofSeconds(60));
+        TestNode node = restartNode(cluster, 2);
+        List<Transfer> transfers = cluster.protocol.transfers;
+        transfers.clear();
+        cluster.runUntil(ofSeconds(50), () -> listLedGroups(cluster, node).size() >= 3);
+        List<Transfer> failbacks = transfers.stream()
+                .filter(transfer -> transfer.destination().equals(node.name))
+                .toList();
+        assertThat(failbacks).allMatch(transfer -> transfer.requestRate() < HOTTEST_GROUP_RATE / 20);
+        assertThat(Duration.ofNanos(
+                        failbacks.get(1).timeNanos() - failbacks.get(0).timeNanos()))
+                .isGreaterThan(ofSeconds(5));
+
+        Impairment.LATE_LOOPS.setActive(node, true);
+        cluster.runFor(ofSeconds(60));
+        assertThat(listLedGroups(cluster, node)).hasSize(3);
+        Impairment.LATE_LOOPS.setActive(node, false);
+        cluster.runUntilStable(ofMinutes(2));
+        assertThat(cluster.getSpread(Member::primaryCount)).isLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void handoverUsesAnImpairedMemberOnlyIfThereIsNoOther(Impairment impairment) {
+        TestCluster cluster = TestCluster.create(4, 3, 15);
+        impairment.setActive(cluster.getNode(1), true);
+        cluster.runFor(ofSeconds(3));
+        handOverPrimaries(cluster, cluster.getNode(0));
+        assertThat(cluster.protocol.transfers).extracting(Transfer::destination).containsOnly("n2");
+
+        cluster = TestCluster.create(4, 3, 15);
+        impairment.setActive(cluster.getNode(1), true);
+        impairment.setActive(cluster.getNode(2), true);
+        cluster.runFor(ofSeconds(3));
+        handOverPrimaries(cluster, cluster.getNode(0));
+    }
+
+    @Test
+    void handoverGivesBusyGroupsToTheirSuccessorsUnlessThoseAreWarmingUp() {
+        TestCluster cluster = TestCluster.create(5, 6, 60);
+        cluster.getNode(0).manager.setBalancerPaused(true);
+        startZipfLoad(cluster, 0);
+        cluster.runFor(ofSeconds(60));
+        TestNode stopping = cluster.getNode(0);
+        TestNode restarted = restartNode(
+                cluster,
+                cluster.nodes.get(getSuccessor(listLedGroups(cluster, stopping).getFirst())).index);
+        cluster.runFor(ofSeconds(3));
+        var successors = listLedGroups(cluster, stopping).stream()
+                .collect(Collectors.toMap(group -> group, PrimaryPlacementTest::getSuccessor));
+        successors.values().removeIf(restarted.name::equals);
+
+        handOverPrimaries(cluster, stopping);
+        assertThat(listLedGroups(cluster, restarted)).isEmpty();
+        assertThat(successors)
+                .isNotEmpty()
+                .allSatisfy((group, successor) -> assertThat(group.primary).isEqualTo(successor));
+    }
+
+    /** No placement gets the busiest node below the mean rate, or below the rate of the hottest group. */
+    @ParameterizedTest
+    @CsvSource({"1, 3, 60", "2, 6, 300", "3, 6, 300", "4, 18, 90"})
+    void noisyZipfLoadIsBalancedWithoutOscillation(long seed, int nodeCount, int groupCount) {
+        TestCluster cluster = TestCluster.create(seed, nodeCount, groupCount);
+        List<Group> ranking = startZipfLoad(cluster, 0.3);
+        DoubleSummaryStatistics initialRates = summarizeNodeRates(cluster, ranking);
+        cluster.runFor(ofMinutes(2));
+        int transferCount = cluster.protocol.transfers.size();
+        cluster.runFor(ofMinutes(2));
+        double lowerBound = Math.max(initialRates.getAverage(), HOTTEST_GROUP_RATE);
+        double maxRate = summarizeNodeRates(cluster, ranking).getMax();
+        System.out.printf(
+                "%d nodes, %d groups: busiest node %.2f -> %.2f times the lower bound; %d transfers, then %d%n",
+                nodeCount,
+                groupCount,
+                initialRates.getMax() / lowerBound,
+                maxRate / lowerBound,
+                transferCount,
+                cluster.protocol.transfers.size() - transferCount);
+        assertThat(maxRate).isLessThan(1.3 * lowerBound);
+        assertThat(cluster.protocol.transfers).hasSize(transferCount);
+        assertThat(cluster.getSpread(Member::primaryCount)).isLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0.6", "6, 0.4", "60, 0.5"})
+    void successorsOfANodesPrimariesAreSpread(int nodeCount, double maxMeanShare) {
+        TestCluster cluster = TestCluster.create(6, nodeCount, 300);
+        DoubleSummaryStatistics largestShares = cluster.getRunningNodes().stream()
+                .map(node -> listLedGroups(cluster, node).stream()
+                        .map(PrimaryPlacementTest::getSuccessor)
+                        .toList())
+                .mapToDouble(successors -> successors.stream()
+                        .mapToDouble(node -> (double) Collections.frequency(successors, node) / successors.size())
+                        .max()
+                        .orElseThrow())
+                .summaryStatistics();
+        System.out.printf(
+                "%d nodes: largest share of a node's primaries for one successor: %s%n", nodeCount, largestShares);
+        assertThat(largestShares.getAverage()).isLessThan(maxMeanShare);
+    }
+
+    /** Returns the groups, the busiest first. Each second, each rate deviates by a fraction of up to {@code noise}. */
+    private static List<Group> startZipfLoad(TestCluster cluster, double noise) {
+        List<Group> ranking = new ArrayList<>(cluster.protocol.groups.values());
+        Collections.shuffle(ranking, cluster.random);
+        updateRates(cluster, ranking, noise);
+        return ranking;
+    }
+
+    private static void updateRates(TestCluster cluster, List<Group> ranking, double noise) {
+        for (int index = 0; index < ranking.size(); index++) {
+            ranking.get(index).requestRate =
+                    HOTTEST_GROUP_RATE / (index + 1) * (1 + noise * cluster.random.nextDouble(-1, 1));
+        }
+        cluster.schedule(ofSeconds(1).toNanos(), () -> updateRates(cluster, ranking, noise));
+    }
+
+    private static DoubleSummaryStatistics summarizeNodeRates(TestCluster cluster, List<Group> ranking) {
+        return cluster.getRunningNodes().stream()
+                .mapToDouble(node -> listLedGroups(cluster, node).stream()
+                        .mapToDouble(group -> HOTTEST_GROUP_RATE / (ranking.indexOf(group) + 1))
+                        .sum())
+                .summaryStatistics();
+    }
+
+    private static TestNode restartNode(TestCluster cluster, int index) {
+        TestNode node = cluster.getNode(index);
+        node.kill();
+        cluster.runFor(ofSeconds(5));
+        node.start();
+        return node;
+    }
+
+    private static void handOverPrimaries(TestCluster cluster, TestNode node) {
+        node.manager.handOver(() -> {});
+        cluster.runUntil(ofMillis(200), () -> listLedGroups(cluster, node).isEmpty());
+    }
+
+    private static List<Group> listLedGroups(TestCluster cluster, TestNode node) {
+        return cluster.protocol.groups.values().stream()
+                .filter(group -> group.primary.equals(node.name))
+                .toList();
+    }
+
+    private static String getSuccessor(Group group) {
+        List<String> members = group.descriptor.members();
+        return members.get((members.indexOf(group.primary) + 1) % members.size());
+    }
+}
