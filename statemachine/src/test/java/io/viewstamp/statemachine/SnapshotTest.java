@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest {
@@ -89,12 +90,32 @@ class SnapshotTest {
     }
 
     @Test
-    void candidateWithoutASessionIsRefused() throws IOException {
+    void contradictoryHeaderIsRefused() throws IOException {
+        new TestFleet(group, "loads", 2).start(2);
+        assertHeaderRefused(
+                "contradict",
+                header -> header.addElectionsBuilder()
+                        .setName("leader")
+                        .addCandidatesBuilder()
+                        .setSessionId(7));
+        assertHeaderRefused(
+                "contradict",
+                header -> header.addElectionsBuilder().setName("leader").setToken(1));
+        assertHeaderRefused(
+                "contradict",
+                header -> header.getShardSetsBuilder(0).getShardsBuilder(0).clearCandidates());
+        assertHeaderRefused(
+                "worker_id=",
+                header -> header.getShardSetsBuilder(0).getManagedBuilder().removeWorkers(0));
+        assertHeaderRefused("lifecycle=9", header -> header.setLifecycleValue(9));
+    }
+
+    private void assertHeaderRefused(String expectedText, Consumer<SnapshotHeader.Builder> damage) throws IOException {
         byte[] valid = TestGroup.serializeSnapshot(group.primary.takeSnapshot());
         int headerOffset = 2 * Integer.BYTES;
         InputStream rest = new ByteArrayInputStream(valid, headerOffset, valid.length - headerOffset);
         SnapshotHeader.Builder header = SnapshotHeader.parseDelimitedFrom(rest).toBuilder();
-        header.addElectionsBuilder().setName("leader").addCandidatesBuilder().setSessionId(7);
+        damage.accept(header);
         ByteArrayOutputStream damaged = new ByteArrayOutputStream();
         damaged.write(valid, 0, headerOffset);
         header.build().writeDelimitedTo(damaged);
@@ -102,7 +123,7 @@ class SnapshotTest {
 
         assertThatThrownBy(() -> NamespaceService.restore(group, new ByteArrayInputStream(damaged.toByteArray())))
                 .isInstanceOf(IOException.class)
-                .hasMessageContaining("contradict");
+                .hasMessageContaining(expectedText);
     }
 
     @Test
