@@ -1,0 +1,75 @@
+# The path between a client and its group
+
+**Problem.** At d79eefa only the primary served. Every view change moved all clients and watches of a namespace at once, and a
+client had to find the new primary before it could send anything. About 20 classes guessed why a response was late, and
+later rules cancelled earlier ones.
+
+## Reads on a backup
+
+A backup sends `GetCommitNumber` to the primary, and in a group of five to the other backups too. It answers the read once
+the primary and f-1 backups have responded in its view, and it has executed up to the primary's commit number.
+
+- **The waiting reads belong to no role** (`ReadBarriers`). A new role starts a new round for them, so a view change or a
+  reconfiguration delays a read and ends no stream. After 1 s without a confirmation, the member ends its reads and streams.
+- **A round carries a nonce of the role.** A backup that restarts by its watermark keeps its view and incarnation, and would
+  otherwise accept the response to a round of its previous run.
+- **Commit numbers are pushed only to backups that have read in the last 3 s**, as an empty Prepare, which needs no response.
+  Pushing to all would add a packet per write and backup for streams that almost never exist there.
+- A round of a group of five asks all members, not f. That is wasteful only on a path that clients leave within seconds.
+
+## Forwarding
+
+| Option | Verdict |
+|---|---|
+| The member keeps a forwarded write through a view change, and sends it to the new primary. | Not built. The member would repeat the client's retry logic, and must turn every later refusal into an unknown outcome. |
+| **Each attempt is forwarded once.** At a view change the member answers "outcome unknown" with the new route. | Chosen. The client's retry waits in the member until the view has started, so its round trip overlaps the view change. A refusal always means what it says. |
+
+Clients of the first release are still redirected. They get no route notices, so a backup that served them would keep them forever.
+
+## The client
+
+- **No search.** The call itself goes to the next member. A member of the first release refuses it with its route, which
+  serves as the probe. `HeldProbes` is gone, so released clients poll during a failover again.
+- **A ping precedes a duplicate.** The first design sent a late call to a second member at once. A slow sync would then
+  duplicate every pending write, and a backup that waits for a view change would send its clients on to a third member, with
+  a handshake each. A node answers a ping without its disk or its peers.
+- **Earlier attempts stay open.** Abandoning them is simpler, but a primary whose responses take longer than the timeout
+  would then never complete a call.
+- **Streams move later than calls:** when the node is suspected and no longer the primary, or after 1 s.
+
+The simulator found one defect in its first 600 seeds, twice. A watch stayed forever on a node whose group's loop was
+stalled, because the connection's own loop answered the pings, and calls no longer take the streams with them. A stalled loop now
+delays the response to a ping.
+
+## Flow control
+
+A response carries the time for which the node had the request, and the part of it spent in queues. The node cannot time
+its socket buffers, so it adds the lateness of its last timer. One class, `CongestionWindow`, is used twice:
+
+| Scope | Signal | Target | Below 16 |
+|---|---|---|---|
+| Connection | Round trip, minus the node's delay and the base round trip | 150 ms | An interval between batches |
+| Reads, writes or opening streams of a namespace | The node's queue delay | 50 ms | Only after a refusal |
+
+One window for both, driven by the node's whole delay, was rejected on paper: a disk with 150 ms syncs would hold a busy client to
+16 writes per sync. The server keeps a quantum per group and iteration, with four free requests per connection, because
+[overload.md](overload.md) measured those two effects. Shares per group, allowances and `WriteGate` are gone.
+
+## Detection
+
+The failure detector polls, every 25 ms, whether a primary's node has sent replication traffic. When the traffic stops, or a
+backup waits for a response, it probes the node's control loop.
+
+- Probing the replica loop instead would report the busiest node of a saturated machine, whose successor is then as late.
+- The timeout is two round trips, plus three times the recent peak delay of this node or of the median *other* peer, and at
+  least 50 ms. With the suspect's own delays, a primary that runs 3 ms in every 150 would raise its own timeout.
+- So collector pauses set the detection time. On five 4-core VMs with G1, a paused node was suspected after 243-313 ms.
+
+## Sessions
+
+- **Only late sessions are marked** after a view change, at 0.4 of the shortest TTL. If the previous primary did not get that far,
+  all are marked as before, so short views still cannot keep a dead session alive. A view change now logs two entries instead of one per session.
+- **Expiry is postponed instead of stopping the serving clock.** The clock and the marks are already logged, so the limit of 60 s is
+  cumulative per session without further state.
+- The evidence is a loop that is 100 ms late, a handshake of 500 ms, or a renewal whose client reports that it has tried for 500 ms.
+  Late arrival alone was rejected as evidence: a client that renews lazily would postpone every expiry on its node.
