@@ -282,4 +282,12 @@ class ElectionTest extends ScriptedTest {
         assertThat(a.take(RENEW_SESSIONS).request().getRenewSessions().getSessionsCount())
                 .isEqualTo(2);
     }
+
+    @Test
+    void campaignThatIsRefusedAfterAnUnknownOutcomeIsWithdrawn() {
+        CompletableFuture<Leadership> campaign = startFirstCampaign();
+        refuseAfterUnknownOutcome(CAMPAIGN);
+        assertThat(getError(campaign)).isInstanceOf(QuotaExceededException.class);
+        assertThat(b.takeCommand(RESIGN).getCommand().getResign().getElection()).isEqualTo("e");
+    }
 }

@@ -1,6 +1,8 @@
 package io.viewstamp.client;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.KeyValue;
@@ -53,5 +55,15 @@ abstract class ScriptedTest {
     static Response.Builder createRenewal(long ttlMillis) {
         return Response.newBuilder()
                 .setRenewSessions(RenewSessionsResponse.newBuilder().addTtlMillis(ttlMillis));
+    }
+
+    /** Loses the result of the pending command, and lets node b refuse its repetition. */
+    final void refuseAfterUnknownOutcome(Command.BodyCase body) {
+        a.takeCommand(body);
+        failOverToB();
+        b.takeCommand(body).reject(FailureCode.CLIENT_EVICTED);
+        b.takeCommand(Command.BodyCase.UNREGISTER_CLIENT).respondWithRevision(1);
+        loop.advanceMillis(10);
+        b.takeCommand(body).reject(FailureCode.QUOTA_EXCEEDED);
     }
 }

@@ -129,4 +129,16 @@ class ShardSetTest extends ScriptedTest implements ShardListener {
         assertThat(closed).isCompleted();
         assertThat(calls).containsExactly("acquired 2 10", "released 2");
     }
+
+    @Test
+    void joinThatIsRefusedAfterAnUnknownOutcomeIsUndone() {
+        CompletableFuture<ShardMembership> join = session.joinShardSetAsync("other", 4, "worker", this);
+        refuseAfterUnknownOutcome(JOIN_SHARD_SET);
+        assertThat(join).isCompletedExceptionally();
+        assertThat(b.takeCommand(LEAVE_SHARD_SET)
+                        .getCommand()
+                        .getLeaveShardSet()
+                        .getShardSet())
+                .isEqualTo("other");
+    }
 }

@@ -161,9 +161,15 @@ final class Candidacy implements DefaultLeadership.Holder {
                 .setSession(session.getReference())
                 .setValue(value);
         session.executeUntilAnswered(
-                Command.newBuilder().setCampaign(request).build(), this::onCampaignResult, failure -> {
+                Command.newBuilder().setCampaign(request).build(),
+                this::onCampaignResult,
+                failure -> {
                     fail(failure);
                     finished.fire(null);
+                },
+                failure -> {
+                    fail(failure);
+                    session.resign(election, 0, finished);
                 });
     }
 

@@ -249,6 +249,15 @@ final class DefaultSession implements Session {
 
     /** Executes an idempotent command without a deadline, repeating it while its outcome is unknown. */
     void executeUntilAnswered(Command command, Consumer<CommandResult> onResult, Consumer<Failure> onFailure) {
+        executeUntilAnswered(command, onResult, onFailure, onFailure);
+    }
+
+    /** @param onRepetitionFailure replaces {@code onFailure} once an earlier execution may have taken effect */
+    void executeUntilAnswered(
+            Command command,
+            Consumer<CommandResult> onResult,
+            Consumer<Failure> onFailure,
+            Consumer<Failure> onRepetitionFailure) {
         Failure localFailure = hasEnded ? createEndedFailure() : Failures.checkRequestSize(command);
         if (localFailure != null) {
             onFailure.accept(localFailure);
@@ -256,7 +265,7 @@ final class DefaultSession implements Session {
         }
         Completion completion = Completion.of(response -> onResult.accept(response.getWrite()), failure -> {
             if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
-                context.runOnLoop(() -> executeUntilAnswered(command, onResult, onFailure));
+                context.runOnLoop(() -> executeUntilAnswered(command, onResult, onRepetitionFailure));
                 return;
             }
             if (isSessionGone(failure)) {

@@ -285,13 +285,24 @@ final class DefaultShardMembership implements ShardMembership {
                         .build(),
                 this::onJoinResult,
                 failure -> {
-                    if (failure.getCode() == FailureCode.ALREADY_EXISTS
-                            && failure.getMessage().startsWith("instance_id=")) {
-                        reportReplacement();
-                        joined.fire(null);
-                    }
+                    reportJoinFailure(failure);
                     reject(failure);
+                },
+                failure -> {
+                    isMember = true;
+                    reportJoinFailure(failure);
+                    leaveWithReason(LossReason.RESIGNED);
                 });
+    }
+
+    private void reportJoinFailure(Failure failure) {
+        leaving = true;
+        boolean isReplaced = failure.getCode() == FailureCode.ALREADY_EXISTS
+                && failure.getMessage().startsWith("instance_id=");
+        if (isReplaced) {
+            reportReplacement();
+        }
+        joined.fire(isReplaced ? null : failure);
     }
 
     private void onJoinResult(CommandResult result) {
