@@ -36,6 +36,18 @@
       <optional>true</optional>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <classifier>linux-aarch_64</classifier>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
@@ -84,6 +96,7 @@
               <excludes>
                 <exclude>**/module-info.class</exclude>
                 <exclude>**/*.proto</exclude>
+                <exclude>META-INF/INDEX.LIST</exclude>
                 <exclude>META-INF/io.netty.versions.properties</exclude>
                 <exclude>META-INF/native-image/**</exclude>
                 <exclude>META-INF/services/**</exclude>
@@ -103,6 +116,11 @@
             <relocation>
               <pattern>META-INF/native/libnetty</pattern>
               <shadedPattern>META-INF/native/libio_viewstamp_shaded_netty</shadedPattern>
+              <rawString>true</rawString>
+            </relocation>
+            <relocation>
+              <pattern>^META-INF/(license/|(?=LICENSE.txt|NOTICE.txt))</pattern>
+              <shadedPattern>io/viewstamp/shaded/licenses/netty-tcnative/</shadedPattern>
               <rawString>true</rawString>
             </relocation>
           </relocations>

@@ -32,6 +32,8 @@ class ShadedClientTest {
                     .containsExactlyInAnyOrder(
                             "META-INF/MANIFEST.MF",
                             "META-INF/NOTICE",
+                            "META-INF/native/libio_viewstamp_shaded_netty_tcnative_linux_x86_64.so",
+                            "META-INF/native/libio_viewstamp_shaded_netty_tcnative_linux_aarch_64.so",
                             "META-INF/native/libio_viewstamp_shaded_netty_transport_native_epoll_x86_64.so",
                             "META-INF/native/libio_viewstamp_shaded_netty_transport_native_epoll_aarch_64.so");
         }
@@ -74,6 +76,10 @@ class ShadedClientTest {
                             .flatMap(Stream::of)
                             .map(StackTraceElement::getClassName))
                     .contains("io.viewstamp.shaded.io.netty.channel.epoll.EpollIoHandler");
+            assertThat(Class.forName("io.viewstamp.shaded.io.netty.handler.ssl.OpenSsl")
+                            .getMethod("versionString")
+                            .invoke(null))
+                    .isEqualTo("BoringSSL");
         }
     }
 }

@@ -14,7 +14,6 @@ import java.util.function.Supplier;
  * thread, so they should be on a local disk. While they are invalid, the previous version stays in use.
  */
 public final class ClientTls {
-    static final String PROTOCOL = "TLSv1.3";
     private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeScheduler("viewstamp-client-handshake");
 
     private final Supplier<SslContext> currentContext;
@@ -34,7 +33,7 @@ public final class ClientTls {
     public static ClientTls loadFiles(Path caFile) throws IOException {
         return new ClientTls(new ReloadableFiles<>(
                 List.of(caFile),
-                contents -> createBuilder(new ClusterTrustManager(caFile, contents[0]))
+                contents -> createBuilder(new ClusterTrustManager(caFile, contents[0]), List.of())
                         .build()));
     }
 
@@ -42,17 +41,15 @@ public final class ClientTls {
     public static ClientTls loadFiles(TlsFiles files) throws IOException {
         return new ClientTls(new ReloadableFiles<>(files.listPaths(), contents -> {
             List<X509Certificate> chain = Pem.parseCertificates(files.certificateFile(), contents[1]);
-            return createBuilder(new ClusterTrustManager(files.caFile(), contents[0]))
+            return createBuilder(new ClusterTrustManager(files.caFile(), contents[0]), chain)
                     .keyManager(Pem.parsePrivateKey(files.keyFile(), contents[2], chain.get(0)), chain)
                     .build();
         }));
     }
 
-    static SslContextBuilder createBuilder(ClusterTrustManager trustManager) {
-        return SslContextBuilder.forClient()
-                .protocols(PROTOCOL)
-                .endpointIdentificationAlgorithm(null)
-                .trustManager(trustManager);
+    static SslContextBuilder createBuilder(ClusterTrustManager trustManager, List<X509Certificate> ownChain) {
+        return TlsProviders.configureBuilder(SslContextBuilder.forClient(), trustManager, ownChain)
+                .endpointIdentificationAlgorithm(null);
     }
 
     /** Adds TLS to a new channel. Nothing is sent on it before the other end has proved to be a node. */

@@ -1,11 +1,13 @@
 package io.viewstamp.security;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -13,10 +15,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the cryptography of TLS handshakes off the event loops, where a burst of connections would delay all others.
+ * Runs the slow steps of TLS handshakes off the event loops, where a burst of connections would delay all others: the
+ * validation of certificates, and with the JDK's TLS all other cryptography too.
  *
  * <p>In arrival order, a backlog longer than the handshake timeout lets every handshake start and none finish, and the
  * retries sustain that backlog. So started handshakes come first, a long backlog is served from its newest end, and the
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class HandshakeScheduler {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
 
-    /** A third of the Java client's handshake timeout. */
+    /** Far below the 10 s after which a node closes an unauthenticated connection. */
     private static final long MAX_IN_ORDER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Input is buffered while a task waits. This allows for the requests that a gRPC client sends before any answer. */
@@ -81,6 +85,18 @@ final class HandshakeScheduler {
             }
 
             @Override
+            protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+                    throws SSLException {
+                // After a timeout or a failed write the engine could still finish, and deliver a request of the closed
+                // channel that appears to have no certificate.
+                if (handshakeFuture().cause() == null) {
+                    super.decode(context, input, output);
+                } else {
+                    input.skipBytes(input.readableBytes());
+                }
+            }
+
+            @Override
             public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
                 // The superclass would keep the channel open until the task has run.
                 if (executor.cancelTask()) {
@@ -90,6 +106,8 @@ final class HandshakeScheduler {
                 }
             }
         };
+        // NodeSecurity and the client have their own timeouts.
+        handler.setHandshakeTimeoutMillis(0);
         channel.closeFuture().addListener(future -> executor.cancelTask());
         channel.pipeline().addLast(handler);
         return handler;

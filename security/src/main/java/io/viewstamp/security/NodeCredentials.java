@@ -5,6 +5,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -37,14 +39,15 @@ record NodeCredentials(
             throw new IOException("cannot use " + files.certificateFile() + ": " + e.getMessage(), e);
         }
         // A client with a token has no certificate.
-        SslContextBuilder inbound = SslContextBuilder.forServer(key, chain)
-                .protocols(ClientTls.PROTOCOL)
-                .clientAuth(ClientAuth.OPTIONAL)
-                .trustManager(trustManager);
+        SslContextBuilder inbound = TlsProviders.configureBuilder(
+                        SslContextBuilder.forServer(key, chain), trustManager, chain)
+                .clientAuth(ClientAuth.OPTIONAL);
         return new NodeCredentials(
                 trustManager,
                 chain.get(0),
-                ClientTls.createBuilder(trustManager).keyManager(key, chain).build(),
+                ClientTls.createBuilder(trustManager, chain)
+                        .keyManager(key, chain)
+                        .build(),
                 inbound.build(),
                 inbound.applicationProtocolConfig(new ApplicationProtocolConfig(
                                 ApplicationProtocolConfig.Protocol.ALPN,
@@ -52,6 +55,16 @@ record NodeCredentials(
                                 ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
                                 ApplicationProtocolNames.HTTP_2))
                         .build());
+    }
+
+    String describeProvider() {
+        if (inboundContext instanceof OpenSslContext) {
+            return OpenSsl.versionString();
+        }
+        return "the JDK's slower implementation, because BoringSSL "
+                + (OpenSsl.isAvailable()
+                        ? "supports only RSA, P-256 and P-384 keys"
+                        : "is unavailable: " + OpenSsl.unavailabilityCause());
     }
 
     /** Loads the classes of a handshake, which would otherwise stall an event loop long enough to look like a failure. */

@@ -75,6 +75,7 @@ public final class NodeSecurity implements AutoCloseable {
             String nodeName, TlsFiles files, Path accessFile, Function<String, AccessPolicy> accessFileParser)
             throws IOException {
         NodeSecurity security = new NodeSecurity(nodeName, files, accessFile, accessFileParser);
+        LOG.info("TLS uses {}", security.credentials.getValue().describeProvider());
         security.credentials.getValue().runHandshakeInMemory();
         security.checkExecutor.scheduleWithFixedDelay(
                 security::runChecks, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -18,6 +18,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.HostAndPort;
+import io.viewstamp.security.TlsFailures;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,7 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -221,9 +222,9 @@ final class NettyConnection implements Transport.Connection {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             Throwable origin = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
-            if (origin instanceof SSLHandshakeException && !closed) {
+            if (origin instanceof SSLException failure && TlsFailures.isRejection(failure) && !closed) {
                 close();
-                listener.onAuthenticationFailed("the TLS handshake failed: " + describeCause(origin));
+                listener.onAuthenticationFailed("the TLS handshake failed: " + TlsFailures.describeFailure(failure));
             }
             if (!(origin instanceof IOException)) {
                 LoggerFactory.getLogger(NettyConnection.class).warn("closing {}", context.channel(), cause);

@@ -7,9 +7,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.viewstamp.security.Authenticator;
+import io.viewstamp.security.TlsFailures;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
@@ -103,14 +103,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         Throwable origin = cause instanceof DecoderException ? cause.getCause() : cause;
-        // The message of this exception contains the received bytes, which may include a token.
-        closeDetail =
-                origin instanceof NotSslRecordException ? "the other end does not use TLS" : String.valueOf(origin);
-        // The JDK reports a caller that disconnects during the handshake as a protocol error.
-        if (origin instanceof SSLException
-                && !String.valueOf(origin.getCause()).contains("user_canceled")
-                && inputDuringMove == null) {
-            handler.onTlsFailure(closeDetail);
+        if (origin instanceof SSLException failure) {
+            closeDetail = TlsFailures.describeFailure(failure);
+            if (!TlsFailures.isCancellation(failure) && inputDuringMove == null) {
+                handler.onTlsFailure(closeDetail);
+            }
+        } else {
+            closeDetail = String.valueOf(origin);
         }
         var _ = channel.close();
     }
