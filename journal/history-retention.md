@@ -21,7 +21,9 @@ depends on a pin. Tracing the clients showed that the pinned revision alone is n
 - The last page may be requested again, and a watch often follows it. So a released pin lasts 5 s more.
 - A new primary has no pins. It pins what it inherits for 5 s, or for 30 s if the size shows that there was a pin.
 - A watcher that is between two nodes during a large deletion has no pin at all. The bytes by which the keys have shrunk in the last
-  30 s are therefore added to the limits. They have only moved into the history.
+  30 s are therefore added to the limits. They have only moved into the history. At first a compaction's margin of an eighth
+  applied to that sum, which removed the whole deletion as soon as other writes reached the limit. Six million keys on large nodes did not
+  show it; four million on nodes of 2 GB did.
 
 **Unpinned history** stays small. Old history may now reach the same 16 MiB as recent history, but that of all namespaces together
 only a 48th of the heap, so a node with hundreds of replicas still has 1 MiB for each.

@@ -63,13 +63,13 @@ final class Compactor {
         }
         long maxRecentBytes = Math.min(options.maxHistoryBytes(), limits.recentBytes());
         long deletedBytes = getDeletedBytes(RESUMPTION_SAMPLE_COUNT);
-        long targetRevision = Math.max(expiredRevision, findCompactionTarget(maxRecentBytes + deletedBytes));
+        long targetRevision = Math.max(expiredRevision, findCompactionTarget(maxRecentBytes, deletedBytes));
         if (isSampleDue && samples.size() > RESUMPTION_SAMPLE_COUNT) {
             long maxOldBytes = Math.min(maxRecentBytes, limits.oldBytes());
             long recentRevision =
                     samples.get(samples.size() - 1 - RECENT_SAMPLE_COUNT).revision();
-            targetRevision = Math.max(
-                    targetRevision, Math.min(recentRevision, findCompactionTarget(maxOldBytes + deletedBytes)));
+            targetRevision =
+                    Math.max(targetRevision, Math.min(recentRevision, findCompactionTarget(maxOldBytes, deletedBytes)));
         }
         long compactRevision = Math.max(submittedRevision, keys.getCompactRevision());
         if (targetRevision > compactRevision) {
@@ -78,9 +78,9 @@ final class Compactor {
         if (keys.history.getBytesFrom(0) > limits.pinnedBytes()) {
             boolean isPinned = pins.getOldestPinnedRevision() != HistoryPins.NO_REVISION;
             long excessBytes = isPinned ? deletedBytes : getDeletedBytes(RECENT_SAMPLE_COUNT);
-            long maxBytes =
-                    Math.max(limits.pinnedBytes(), Math.min(limits.pinnedBytes(), maxRecentBytes) + excessBytes);
-            targetRevision = Math.max(targetRevision, findCompactionTarget(maxBytes));
+            // The limit has grown by a part of what the deletion has freed, so half of it counts as included.
+            long addedBytes = Math.max(0, excessBytes - limits.pinnedBytes() / 2);
+            targetRevision = Math.max(targetRevision, findCompactionTarget(limits.pinnedBytes(), addedBytes));
         }
         if (targetRevision > keys.getRevision()) {
             targetRevision = keys.getRevision();
@@ -140,12 +140,12 @@ final class Compactor {
         return index == 0 ? 0 : history.getRevision(index - 1);
     }
 
-    /** Returns the revision whose compaction brings the history within {@code maxBytes}, or 0 if it is within them. */
-    private long findCompactionTarget(long maxBytes) {
-        if (keys.history.getBytesFrom(0) <= maxBytes) {
+    /** Returns the revision whose compaction brings the history within the sum of the limits, or 0 if it is within it. */
+    private long findCompactionTarget(long maxBytes, long deletedBytes) {
+        if (keys.history.getBytesFrom(0) - deletedBytes <= maxBytes) {
             return 0;
         }
         // The margin keeps a busy namespace from logging a compaction on every tick.
-        return keys.history.getRevision(keys.history.findSuffix(maxBytes - maxBytes / 8) - 1) + 1;
+        return keys.history.getRevision(keys.history.findSuffix(maxBytes - maxBytes / 8 + deletedBytes) - 1) + 1;
     }
 }

@@ -179,6 +179,21 @@ class HistoryRetentionTest {
         group.restoreBackup();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionAboveTheLimitOutlastsTheWritesThatFollowIt(boolean isPinnedOnSmallNode) {
+        if (isPinnedOnSmallNode) {
+            group.historyLimits = new HistoryLimits(MAX_HISTORY_BYTES, MAX_HISTORY_BYTES, 80_000);
+            startListing();
+        }
+        long revision = group.execute(delete("k", "l")).getRevision();
+        for (int index = 0; index < (isPinnedOnSmallNode ? 25 : 8); index++) {
+            group.execute(put("other", "v".repeat(1000)));
+            group.advanceTime(100);
+        }
+        assertThat(group.openStream(watch("k", "l", revision)).getEvents()).hasSize(KEY_COUNT);
+    }
+
     @Test
     void deletionOfAllKeysStaysWatchableWithoutAPin() {
         long revision = group.execute(delete("k", "l")).getRevision();
