@@ -24,11 +24,14 @@ public final class Cluster {
     public Cluster(Scheduler scheduler, SplittableRandom random) {
         this.scheduler = scheduler;
         network = new SimulatedNetwork(scheduler, random.split());
-        monitor = new ReplicaMonitor(scheduler);
+        monitor = new ReplicaMonitor(scheduler, network::runsInitialRelease);
         nodeNames = IntStream.rangeClosed(1, random.nextInt(3, 8))
                 .mapToObj(number -> "n" + number)
                 .toList();
-        NodeOptions options = createOptions(random);
+        if (drawPercent(random, 20)) {
+nodeNames.forEach(node -> network.setInitialRelease(node, drawPercent(random, 50)));
+}
+NodeOptions options = createOptions(random);
         Duration replacementTimeout = Duration.ofMillis(drawLogUniform(random, 1000, 30_000));
         int zoneCount = drawPercent(random, 50) ? 1 : 3;
         machines = IntStream.range(0, nodeNames.size())

@@ -1,5 +1,8 @@
 package io.viewstamp.simulator.cluster;
 
+import io.viewstamp.statemachine.format.LogEntry;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.function.Predicate;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.Replica;
@@ -30,6 +33,7 @@ public final class ReplicaMonitor {
     private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100 * Scheduler.MILLISECOND;
 
     private final Scheduler scheduler;
+private final Predicate<String> runsInitialRelease;
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<String, byte[]> checkpointsByPosition = new HashMap<>();
     private final LossBudget lossBudget = new LossBudget();
@@ -49,7 +53,8 @@ public final class ReplicaMonitor {
         final LogPrefixInvariant logPrefix = new LogPrefixInvariant(commandsByOpNumber);
     }
 
-    ReplicaMonitor(Scheduler scheduler) {
+    ReplicaMonitor(Scheduler scheduler, Predicate<String> runsInitialRelease) {
+this.runsInitialRelease = runsInitialRelease;
         this.scheduler = scheduler;
     }
 
@@ -127,7 +132,11 @@ public final class ReplicaMonitor {
         return descriptions;
     }
 
-    /** Returns the last report of every replica, one per line. */
+    public List<String> listServingNodes(long groupId) {
+return getGroup(groupId).reportsByNode.values().stream().filter(ReplicaReport::serving).map(ReplicaReport::primary).toList();
+}
+
+/** Returns the last report of every replica, one per line. */
     public String describeReplicas() {
         StringBuilder text = new StringBuilder();
         groups.forEach((groupId, group) -> group.reportsByNode.forEach((node, report) ->
@@ -172,7 +181,18 @@ public final class ReplicaMonitor {
         return groups.computeIfAbsent(groupId, _ -> new Group());
     }
 
-    private void checkCommand(String node, long groupId, long opNumber, byte[] command) {
+    private static boolean raisesFeatureLevel(byte[] command) {
+try {
+return command.length > 0 && LogEntry.parser().parseFrom(command, 1, command.length - 1).hasFeatureLevel();
+} catch (InvalidProtocolBufferException e) {
+throw new AssertionError("a committed command is malformed", e);
+}
+}
+
+private void checkCommand(String node, long groupId, long opNumber, byte[] command) {
+if (runsInitialRelease.test(node) && raisesFeatureLevel(command)) {
+reportViolation(node + " runs the first release, and executed a feature level in group " + groupId);
+}
         byte[] expected = getGroup(groupId).commandsByOpNumber.putIfAbsent(opNumber, command);
         if (expected == null) {
             onCommit.accept(node);

@@ -24,7 +24,10 @@ final class Socket implements Connection {
     private final Queue<Segment> inFlight = new ArrayDeque<>();
     private final Queue<byte[]> received = new ArrayDeque<>();
     private List<byte[]> unflushed = new ArrayList<>();
-    private SimulatedLoop loop;
+    private final boolean initiator;
+private final @Nullable InitialReleaseFilter filter;
+private SimulatedLoop loop;
+private boolean handshakeSent;
     private @Nullable Socket peer;
     private @Nullable ConnectionHandler handler;
     private int maxFrameBytes = INITIAL_MAX_FRAME_BYTES;
@@ -40,8 +43,10 @@ final class Socket implements Connection {
     /** {@code last} marks the end of the stream. */
     private record Segment(long arrivalNanos, List<byte[]> frames, boolean last) {}
 
-    Socket(SimulatedNetwork network, SimulatedLoop loop, String remoteHost) {
-        this.network = network;
+    Socket(SimulatedNetwork network, SimulatedLoop loop, String remoteHost, boolean initiator, @Nullable InitialReleaseFilter filter) {
+this.network = network;
+this.initiator = initiator;
+this.filter = filter;
         this.loop = loop;
         this.remoteHost = remoteHost;
         process = loop.getProcess();
@@ -66,13 +71,24 @@ final class Socket implements Connection {
     @Override
     public void send(byte[] buffer, int offset, int length) {
         if (!closed) {
-            unflushed.add(Arrays.copyOfRange(buffer, offset, offset + length));
-            unconsumedBytes += length;
+            byte[] frame = filterFrame(Arrays.copyOfRange(buffer, offset, offset + length));
+unflushed.add(frame);
+unconsumedBytes += frame.length;
             writable &= unconsumedBytes < network.getSendBufferBytes();
         }
     }
 
-    @Override
+    private byte[] filterFrame(byte[] frame) {
+if (filter == null) { return frame; }
+if (!handshakeSent) { handshakeSent = true; return filter.removeFeatureLevel(frame, initiator); }
+String unknownType = network.runsInitialRelease(remoteHost) ? filter.findUnknownType(frame) : null;
+if (unknownType != null) {
+scheduler.reportFailure(new AssertionError(process.getHost() + " sent " + unknownType + " to " + remoteHost + ", which runs the first release"));
+}
+return frame;
+}
+
+@Override
     public void flush() {
         if (!closed && !unflushed.isEmpty()) {
             transmit(unflushed, false);

@@ -46,7 +46,9 @@ final class ClientProcess {
         callbackDelayEndNanos = scheduler.getNowNanos() + durationNanos;
     }
 
-    private void runCallback(Runnable callback) {
+    long getNanoTime() { return runtime.nanoTime(); }
+
+private void runCallback(Runnable callback) {
         if (scheduler.getNowNanos() < callbackDelayEndNanos) {
             scheduleTask(50, 3000, callback);
         } else {

@@ -1,5 +1,7 @@
 package io.viewstamp.simulator.workload;
 
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.Command;
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
@@ -89,7 +91,15 @@ final class KeyActor {
                 Call.put(key, value));
     }
 
-    void putFenced(FencingToken token) {
+    /** Only a node may seal a namespace. The refusal is not logged, so it also leaves a gap in the request numbers. */
+void sendForbiddenCommand() {
+Command seal = Command.newBuilder().setSeal(Empty.getDefaultInstance()).build();
+process.onCompletion(namespace.getRaw().execute(seal), _ -> {
+throw new AssertionError(clientName + " has sealed " + namespace.getName());
+}, error -> process.scheduler.incrementCounter("client.SEAL." + error.getCode()));
+}
+
+void putFenced(FencingToken token) {
         String key = drawElement(process.random, KEYS);
         String value = createValue();
         recordCall(

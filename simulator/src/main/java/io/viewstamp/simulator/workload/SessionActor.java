@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.workload;
 
+import io.viewstamp.client.ViewstampException;
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.client.FencingToken;
@@ -28,6 +29,7 @@ final class SessionActor implements ShardListener {
     private @Nullable Leadership leadership;
     private @Nullable ShardMembership membership;
     private @Nullable FencingToken lastToken;
+private boolean revocationSent;
 
     SessionActor(ClientProcess process, String clientName, Namespace namespace, Recorder recorder) {
         this.process = process;
@@ -71,20 +73,31 @@ final class SessionActor implements ShardListener {
             if (process.random.nextBoolean()) {
                 process.ignoreOutcome(session.closeAsync());
             } else {
-                process.ignoreOutcome(namespace.revokeSessionAsync(session.getId()));
+                revocationSent = true;
+process.ignoreOutcome(namespace.revokeSessionAsync(session.getId()));
             }
         }
     }
 
     private void onSessionOpened(Session opened) {
         session = opened;
-        process.onCompletion(opened.whenEnded(), _ -> onSessionEnded("closed"), _ -> onSessionEnded("lost"));
+revocationSent = false;
+        process.onCompletion(opened.whenEnded(), _ -> onSessionEnded("closed"), error -> {
+checkSessionLoss(opened, error);
+onSessionEnded("lost");});
         process.ignoreOutcome(namespace.withSession(opened).putAsync("ephemeral/" + clientName, ""));
         startCampaign(opened);
         joinShardSet(opened);
     }
 
-    private void onSessionEnded(String reason) {
+    /** Before its deadline, only a revocation or the deletion of its namespace may end a session. */
+private void checkSessionLoss(Session lost, ViewstampException error) {
+if (!revocationSent && !namespace.getName().equals(Administrator.TRANSIENT_NAMESPACE) && lost.getDeadlineNanos() - process.getNanoTime() > 0) {
+throw new AssertionError(clientName + " lost a session in " + namespace.getName() + " before its deadline: " + error.getMessage());
+}
+}
+
+private void onSessionEnded(String reason) {
         process.scheduler.incrementCounter("client.session_" + reason);
         session = null;
         process.scheduleTask(10, 200, this::start);

@@ -57,7 +57,9 @@ final class Worker {
         FencingToken token = target.sessions.getLastToken();
         if (token != null && drawPercent(process.random, 15)) {
             target.keys.putFenced(token);
-        } else if (target.isTransient()) {
+        } else if (drawPercent(process.random, 1)) {
+target.keys.sendForbiddenCommand();
+} else if (target.isTransient()) {
             target.keys.putKey();
         } else {
             target.keys.sendRandomRequest();
