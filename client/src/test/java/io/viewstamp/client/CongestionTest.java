@@ -11,6 +11,7 @@ import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,10 +77,11 @@ class CongestionTest extends ScriptedTest {
         readSequentially(3, 0, 100);
     }
 
-    @Test
-    void singleLostPacketDelaysNoCall() {
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1000})
+    void singleLostPacketDelaysNoCall(int delayMillis) {
         readSequentially(1, 0, 0);
-        readSequentially(1, 400, 0);
+        readSequentially(1, delayMillis, 0);
         assertThat(countBatches(20)).isEqualTo(20);
     }
 
@@ -270,5 +272,80 @@ class CongestionTest extends ScriptedTest {
         stalled.respond(createRenewal(4800));
         loop.advanceMillis(1100);
         assertThat(a.take(RENEW_SESSIONS).link()).isSameAs(stalled.link());
+    }
+
+    @Test
+    void longRoundTripCausesNoBatches() {
+        List.of(a, b, c).forEach(node -> node.roundTripMillis = 250);
+        startReads(namespace, 1);
+        for (int millis = 0; millis < 2000 && a.inbox.isEmpty(); millis++) {
+            loop.advanceMillis(1);
+        }
+        for (int readCount = 0; readCount < 20; readCount++) {
+            assertThat(respondToBatch()).isOne();
+            loop.advanceMillis(300);
+            startReads(namespace, 1);
+        }
+    }
+
+    @Test
+    void callsThatWaitForABatchAreNotShedAfterALongStall() {
+        raiseBatchIntervalAboveOneSecond();
+        readSequentially(1, 6000, 0);
+        a.takeAll(RANGE).forEach(read -> read.respond(createRange(1, false)));
+        assertThat(countBatches(40)).isPositive();
+    }
+
+    @Test
+    void oneLargeValueDoesNotSerializeSmallCallsToASlowNode() {
+        readSequentially(10, 0, 400);
+        var unusedLarge = namespace.putAsync("key", "v".repeat(60_000));
+        a.takeCommand(Command.BodyCase.PUT);
+        loop.advanceMillis(1100);
+        for (int index = 0; index < 6; index++) {
+            var unused = namespace.putAsync("key", "value");
+        }
+        assertThat(cluster.takeFromAllNodes(Request.BodyCase.WRITE))
+                .filteredOn(write -> write.request().getWrite().getRequestNumber() > 1)
+                .hasSize(6);
+    }
+
+    @Test
+    void renewalsOfAnotherNamespaceDoNotPostponeABatch() {
+        cluster.route = createRoute(2, 0).toBuilder().setNamespace("other").build();
+        Namespace other = client.getNamespace("other").withTimeout(Duration.ofMinutes(1));
+        startReads(other, 1);
+        respondToBatch();
+        cluster.route = createRoute(1, 0);
+        raiseBatchIntervalAboveOneSecond();
+        cluster.openSession(namespace, 1500);
+        loop.advanceMillis(50);
+        startReads(other, 1);
+        assertThat(respondToBatch()).isZero();
+        loop.advanceMillis(2000);
+        assertThat(respondToBatch()).isOne();
+    }
+
+    @Test
+    void recoveryFromAnEvictionDoesNotWaitForABatch() {
+        raiseBatchIntervalAboveOneSecond();
+        CompletableFuture<?> write = namespace.putAsync("key", "value");
+        Exchange attempt = a.takeCommand(Command.BodyCase.PUT);
+        loop.advanceMillis(50);
+        attempt.reject(FailureCode.CLIENT_EVICTED);
+        a.takeCommand(Command.BodyCase.UNREGISTER_CLIENT);
+        assertThat(write).isNotDone();
+    }
+
+    @Test
+    void reconnectionOverACongestedNetworkResendsOneBatch() {
+        b.kill();
+        c.kill();
+        raiseBatchIntervalAboveOneSecond();
+        startReads(namespace, 100);
+        loop.runDueTasks();
+        a.dropConnections();
+        loop.advanceMillis(2500);
+        assertThat(a.takeAll(RANGE)).hasSize(16);
     }
 }

@@ -166,6 +166,7 @@ final class ScriptedCluster implements Transport {
 
         int featureLevel = FeatureLevel.CURRENT;
         int pingCount;
+        long roundTripMillis;
 
         /** Overrides the cluster's route. */
         Route ownRoute;
@@ -292,7 +293,12 @@ final class ScriptedCluster implements Transport {
 
         private void deliver(MessageLite message) {
             Runnable delivery = () -> listener.onFrame(ByteBuffer.wrap(message.toByteArray()));
-            if (node.heldResponses == null) {
+            if (node.roundTripMillis > 0) {
+                int roundTripCount = message instanceof HelloReply ? 2 : 1;
+                loop.schedule(
+                        delivery,
+                        Duration.ofMillis(node.roundTripMillis * roundTripCount).toNanos());
+            } else if (node.heldResponses == null) {
                 loop.execute(delivery);
             } else {
                 node.heldResponses.add(delivery);

@@ -228,4 +228,18 @@ class WriteTest extends ScriptedTest {
         assertThat(a.links).isEmpty();
         assertThat(loop.getPendingTimerCount()).isZero();
     }
+
+    @Test
+    void refusalOfAHedgedWriteLeavesTheOutcomeOfItsFirstAttemptUnknown() {
+        List<CompletableFuture<Long>> futures = startPuts(3);
+        List<Exchange> attempts = a.takeWrites();
+        loop.advanceMillis(500);
+        attempts.get(1).reject(FailureCode.OUTCOME_UNKNOWN);
+        attempts.get(2).reject(FailureCode.OVERLOADED);
+        b.takeWrites().forEach(write -> write.reject(FailureCode.PERMISSION_DENIED));
+        assertThat(futures)
+                .map(future -> ((ViewstampException) getError(future)).getCode())
+                .containsExactly(
+                        FailureCode.OUTCOME_UNKNOWN, FailureCode.OUTCOME_UNKNOWN, FailureCode.PERMISSION_DENIED);
+    }
 }

@@ -84,10 +84,10 @@ public final class Simulation {
         workload.start();
         faults.start(true);
         long faultPhaseNanos = random.nextLong(3, Randomness.drawPercent(random, 10) ? 40 : 15) * Scheduler.SECOND;
-long firstGroupId = workload.getGroupId(workload.getNamespaces().getFirst());
-faults.isolatePrimariesFromClients(cluster.getMonitor().listServingNodes(firstGroupId), faultPhaseNanos);
-faults.scheduleUpgrades(faultPhaseNanos);
-scheduler.runFor(faultPhaseNanos);
+        long firstGroupId = workload.getGroupId(workload.getNamespaces().getFirst());
+        faults.isolatePrimariesFromClients(cluster.getMonitor().listServingNodes(firstGroupId), faultPhaseNanos);
+        faults.scheduleUpgrades(faultPhaseNanos);
+        scheduler.runFor(faultPhaseNanos);
         workload.stopFaults();
         scheduler.runFor(faults.stop());
 

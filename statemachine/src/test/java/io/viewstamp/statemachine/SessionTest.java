@@ -251,4 +251,16 @@ class SessionTest {
             throw new UncheckedIOException(exception);
         }
     }
+
+    @Test
+    void grantStreamOnALaggingBackupWaitsForItsSession() {
+        group.send(write(Command.newBuilder()
+                .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(TTL_MILLIS))));
+        TestCaller grants = new TestCaller();
+        group.backup.handle(
+                Requests.watchGrants(sessionId + 1).setId(TestGroup.REQUEST_ID).build(), grants);
+        group.commitEntries();
+        group.runConfirmations();
+        assertThat(grants.getOnlyResponse().hasWatchGrants()).isTrue();
+    }
 }

@@ -4,13 +4,15 @@ import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.HistoryPins;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Only the primary compacts history and expires sessions, so a backup with clients tells it what they still need. */
 final class BackupReports {
     private static final int TICKS_PER_REPORT = 10;
 
     /** The readers of a failed member have as long to continue elsewhere as those of a working one have for a page. */
-    private static final long PIN_TIMEOUT_MILLIS = 30_000;
+    static final long PIN_TIMEOUT_MILLIS = 30_000;
 
     private static final long BACKLOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long BACKLOG_INTERVAL_NANOS = BACKLOG_TIMEOUT_NANOS / 5;
@@ -18,7 +20,7 @@ final class BackupReports {
     /** A backup that has had no renewal for this long delays none. */
     private static final long RENEWAL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    private final HostedGroup group;
+    private final LongSupplier nanoClock;
     private final RenewalBacklog nodeBacklog;
     private long tickCount;
     private long reportedRevision = HistoryPins.NO_REVISION;
@@ -26,49 +28,44 @@ final class BackupReports {
     private long nextBacklogReportNanos;
     private long backupBacklogUntilNanos;
 
-    BackupReports(HostedGroup group, RenewalBacklog nodeBacklog) {
-        this.group = group;
+    BackupReports(LongSupplier nanoClock, RenewalBacklog nodeBacklog) {
+        this.nanoClock = nanoClock;
         this.nodeBacklog = nodeBacklog;
-        renewingUntilNanos = group.getNanoTime();
+        renewingUntilNanos = nanoClock.getAsLong();
         nextBacklogReportNanos = renewingUntilNanos;
         backupBacklogUntilNanos = renewingUntilNanos;
     }
 
     /** Called in any role. */
     void onRenewal(RenewSessionsRequest renewal) {
-        long nowNanos = group.getNanoTime();
+        long nowNanos = nanoClock.getAsLong();
         renewingUntilNanos = nowNanos + RENEWAL_PERIOD_NANOS;
         nodeBacklog.recordClientDelay(
                 TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(renewal.getDelayMillis())), nowNanos);
     }
 
-    /** Called on a backup's ticks. */
-    void sendReports(String primary) {
-        long revision = group.getState().getService().getHistoryPins().getOldestPinnedRevision();
+    /** Called on a backup's ticks, with its oldest pinned revision. */
+    void sendReports(long revision, Consumer<ServingMessage.Builder> sender) {
         if (revision < reportedRevision
                 || (reportedRevision != HistoryPins.NO_REVISION && ++tickCount % TICKS_PER_REPORT == 0)) {
             reportedRevision = revision;
-            group.sendServingMessage(primary, ServingMessage.newBuilder().setPinnedRevision(revision));
+            sender.accept(ServingMessage.newBuilder().setPinnedRevision(revision));
         }
-        long nowNanos = group.getNanoTime();
+        long nowNanos = nanoClock.getAsLong();
         if (nodeBacklog.exists(nowNanos)
                 && renewingUntilNanos - nowNanos > 0
                 && nowNanos - nextBacklogReportNanos >= 0) {
             nextBacklogReportNanos = nowNanos + BACKLOG_INTERVAL_NANOS;
-            group.sendServingMessage(primary, ServingMessage.newBuilder().setRenewalBacklog(true));
+            sender.accept(ServingMessage.newBuilder().setRenewalBacklog(true));
         }
     }
 
-    void onPinnedRevision(String backup, long revision) {
-        group.callLoadedService(service -> service.getHistoryPins().setMemberPin(backup, revision, PIN_TIMEOUT_MILLIS));
-    }
-
     void onRenewalBacklog() {
-        backupBacklogUntilNanos = group.getNanoTime() + BACKLOG_TIMEOUT_NANOS;
+        backupBacklogUntilNanos = nanoClock.getAsLong() + BACKLOG_TIMEOUT_NANOS;
     }
 
     boolean mayRenewalsBeWaiting() {
-        long nowNanos = group.getNanoTime();
+        long nowNanos = nanoClock.getAsLong();
         return nodeBacklog.exists(nowNanos) || backupBacklogUntilNanos - nowNanos > 0;
     }
 }

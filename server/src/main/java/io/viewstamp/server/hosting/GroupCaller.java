@@ -9,6 +9,7 @@ import io.viewstamp.statemachine.GroupService;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The open requests and streams of one connection to one group. A response to any other id is discarded. */
@@ -20,7 +21,8 @@ final class GroupCaller implements Caller {
 
     private final RequestSource source;
     private final GroupRequests requests;
-    private final RequestLimit limit;
+    private final Supplier<@Nullable Response> routeNotice;
+    private final RequestLimit.GroupShare limit;
     private final Loop loop;
     private final Long2ObjectOpenHashMap<OpenRequest> openRequests = new Long2ObjectOpenHashMap<>(4);
     private long openWeight;
@@ -29,7 +31,13 @@ final class GroupCaller implements Caller {
     private int arrivedWeight;
     private @Nullable Response sentRouteNotice;
 
-    GroupCaller(RequestSource source, GroupRequests requests, RequestLimit limit, Loop loop) {
+    GroupCaller(
+            RequestSource source,
+            GroupRequests requests,
+            Supplier<@Nullable Response> routeNotice,
+            RequestLimit.GroupShare limit,
+            Loop loop) {
+        this.routeNotice = routeNotice;
         this.source = source;
         this.requests = requests;
         this.limit = limit;
@@ -70,7 +78,8 @@ final class GroupCaller implements Caller {
                     request.getId(), "the connection has its limit of " + MAX_STREAM_COUNT + " streams"));
             return null;
         }
-        if (!limit.hasCapacity(openWeight, GroupRequests.hasPriority(request) || source.isForwardingMember())
+        // A forwarding member stands for many callers, and has kept each within its share.
+        if (!limit.hasCapacity(source.isForwardingMember() ? 0 : openWeight, GroupRequests.hasPriority(request))
                 && !source.isNode()) {
             source.send(Failures.createOverloaded(request.getId(), limit.describeRefusal()));
             return null;
@@ -101,7 +110,7 @@ final class GroupCaller implements Caller {
     /** Returns true if the client had not been sent the group's latest view. */
     @SuppressWarnings("ReferenceEquality")
     boolean sendRouteIfChanged() {
-        Response notice = requests.getRouteNotice();
+        Response notice = routeNotice.get();
         if (notice == sentRouteNotice || notice == null || !acceptsAnyMember() || !source.isWritable()) {
             return false;
         }

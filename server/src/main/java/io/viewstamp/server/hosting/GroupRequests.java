@@ -34,6 +34,7 @@ final class GroupRequests {
     private final RequestQueue priorityRequests;
     private final RequestQueue reads;
     private final RequestQueue writes;
+    private final RequestLimit.GroupShare limit;
     private final RequestForwarder forwarder;
     private final BackupReports reports;
 
@@ -53,12 +54,14 @@ final class GroupRequests {
         this.priorityRequests = new RequestQueue(loop, this::tryDispatch);
         this.reads = new RequestQueue(loop, this::tryDispatch);
         this.writes = new RequestQueue(loop, this::tryDispatch);
+        this.limit = replicaLoop.getRequestLimit().createGroupShare();
         this.forwarder = new RequestForwarder(group);
-        this.reports = new BackupReports(group, replicaLoop.getContext().renewalBacklog());
+        this.reports =
+                new BackupReports(loop::getNanoTime, replicaLoop.getContext().renewalBacklog());
     }
 
     GroupCaller createCaller(RequestSource source) {
-        GroupCaller caller = new GroupCaller(source, this, replicaLoop.getRequestLimit(), loop);
+        GroupCaller caller = new GroupCaller(source, this, () -> routeNotice, limit, loop);
         callers.add(caller);
         source.getCallers().put(group.getGroupId(), caller);
         return caller;
@@ -109,7 +112,9 @@ final class GroupRequests {
                         replicaLoop.estimateArrivalNanos(),
                         forwardingMembers.computeIfAbsent(sender, node -> new ForwardingMember(group, node)));
             case RESPONSE -> forwarder.onResponse(message.getResponse());
-            case PINNED_REVISION -> reports.onPinnedRevision(sender, message.getPinnedRevision());
+            case PINNED_REVISION ->
+                group.callLoadedService(service -> service.getHistoryPins()
+                        .setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
             case BODY_NOT_SET -> {}
         }
@@ -182,11 +187,6 @@ final class GroupRequests {
         writes.drain();
     }
 
-    @Nullable
-    Response getRouteNotice() {
-        return routeNotice;
-    }
-
     /** The epoch, the view or the status of the replica has changed. */
     void onStatusChanged(ReplicaReport report) {
         forwarder.abandonRequests();
@@ -211,7 +211,9 @@ final class GroupRequests {
         }
         String primary = callers.isEmpty() ? null : group.findPrimaryForForwarding();
         if (primary != null) {
-            reports.sendReports(primary);
+            reports.sendReports(
+                    group.getState().getService().getHistoryPins().getOldestPinnedRevision(),
+                    report -> group.sendServingMessage(primary, report));
         }
     }
 

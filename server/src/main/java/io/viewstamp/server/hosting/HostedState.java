@@ -135,6 +135,11 @@ final class HostedState implements ServiceContext {
             getService().startServing();
         } else if (!isLoading()) {
             getService().stopServing();
+            if (getFeatureLevel() == FeatureLevel.INITIAL) {
+                // The next primary may be of the first release, which cannot decode a backup's read round.
+                group.getReplica().discardReads();
+                stopReads();
+            }
         }
     }
 

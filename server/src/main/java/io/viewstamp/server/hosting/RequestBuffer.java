@@ -60,6 +60,10 @@ final class RequestBuffer {
     }
 
     void onRequest(Request request) {
+        if (request.hasCancelStream()) {
+            // A stream that is cancelled before its first response gets none.
+            onResponse(request.getId());
+        }
         if (frameBytes == 0) {
             return;
         }

@@ -9,11 +9,16 @@ final class RequestLimit {
     private static final int BYTES_PER_WEIGHT = 2048;
     private static final int MAX_SHARE_COUNT = 512;
     private static final int SHARES_LIMIT_FACTOR = 3;
+
+    /** For a group within an equal share, which the many callers of another group must not displace. */
+    private static final double GROUP_SHARES_LIMIT_FACTOR = 3.5;
+
     private static final int PRIORITY_LIMIT_FACTOR = 4;
 
     private final int maxWeight;
     private long openWeight;
     private int busyCallerCount;
+    private int busyGroupCount;
 
     RequestLimit(int maxWeight) {
         this.maxWeight = maxWeight;
@@ -23,24 +28,39 @@ final class RequestLimit {
         return 1 + requestBytes / BYTES_PER_WEIGHT;
     }
 
-    /** @param callerWeight that of the caller's open requests */
-    boolean hasCapacity(long callerWeight, boolean priority) {
-        if (openWeight < maxWeight) {
-            return true;
-        }
-        if (priority) {
-            return openWeight < (long) PRIORITY_LIMIT_FACTOR * maxWeight && callerWeight < 2L * maxWeight;
-        }
-        return openWeight < (long) SHARES_LIMIT_FACTOR * maxWeight
-                && callerWeight * Math.min(busyCallerCount, MAX_SHARE_COUNT) < maxWeight;
+    GroupShare createGroupShare() {
+        return new GroupShare();
     }
 
-    void onCallerWeightChanged(long oldWeight, long newWeight) {
-        openWeight += newWeight - oldWeight;
-        busyCallerCount += Long.signum(newWeight) - Long.signum(oldWeight);
-    }
+    /** The open requests of one group. */
+    final class GroupShare {
+        private long groupWeight;
 
-    String describeRefusal() {
-        return "the event loop has " + openWeight + " open requests, and a limit of " + maxWeight;
+        /** @param callerWeight that of the caller's open requests */
+        boolean hasCapacity(long callerWeight, boolean priority) {
+            if (openWeight < maxWeight) {
+                return true;
+            }
+            if (priority) {
+                return openWeight < (long) PRIORITY_LIMIT_FACTOR * maxWeight && callerWeight < 2L * maxWeight;
+            }
+            if (groupWeight * (busyGroupCount + 1) < maxWeight) {
+                return openWeight < GROUP_SHARES_LIMIT_FACTOR * maxWeight;
+            }
+            return openWeight < (long) SHARES_LIMIT_FACTOR * maxWeight
+                    && callerWeight * Math.min(busyCallerCount, MAX_SHARE_COUNT) < maxWeight;
+        }
+
+        void onCallerWeightChanged(long oldWeight, long newWeight) {
+            long addedWeight = newWeight - oldWeight;
+            busyCallerCount += Long.signum(newWeight) - Long.signum(oldWeight);
+            busyGroupCount += Long.signum(groupWeight + addedWeight) - Long.signum(groupWeight);
+            groupWeight += addedWeight;
+            openWeight += addedWeight;
+        }
+
+        String describeRefusal() {
+            return "the event loop has " + openWeight + " open requests, and a limit of " + maxWeight;
+        }
     }
 }

@@ -29,9 +29,9 @@ public final class Cluster {
                 .mapToObj(number -> "n" + number)
                 .toList();
         if (drawPercent(random, 20)) {
-nodeNames.forEach(node -> network.setInitialRelease(node, drawPercent(random, 50)));
-}
-NodeOptions options = createOptions(random);
+            nodeNames.forEach(node -> network.setInitialRelease(node, drawPercent(random, 50)));
+        }
+        NodeOptions options = createOptions(random);
         Duration replacementTimeout = Duration.ofMillis(drawLogUniform(random, 1000, 30_000));
         int zoneCount = drawPercent(random, 50) ? 1 : 3;
         machines = IntStream.range(0, nodeNames.size())

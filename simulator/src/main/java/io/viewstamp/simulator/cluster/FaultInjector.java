@@ -31,7 +31,9 @@ public final class FaultInjector {
             Fault.THREAD_STALL,
             Fault.DISK_STALL,
             Fault.DISK_FULL,
-            Fault.ISOLATION, Fault.ISOLATION_FROM_CLIENTS, Fault.ONE_WAY_PARTITION,
+            Fault.ISOLATION,
+            Fault.ISOLATION_FROM_CLIENTS,
+            Fault.ONE_WAY_PARTITION,
             Fault.PARTIAL_PARTITION);
 
     /** TRANSITIONING is the rarest status, so it has a greater weight. */
@@ -50,7 +52,7 @@ public final class FaultInjector {
     private final SplittableRandom random;
     private final List<String> hosts = new ArrayList<>();
     private final List<String> clientHosts;
-private final List<Fault> enabledFaults;
+    private final List<Fault> enabledFaults;
     private final boolean groupsMayShrink;
     private final long meanIntervalNanos;
     private final long maxDurationMillis;
@@ -58,8 +60,8 @@ private final List<Fault> enabledFaults;
     private final int commitFaultPermille;
     private final int followUpPercent;
 
-/** The clients that lose their links to each new primary in this run, and so work through backups. */
-private final List<String> backupClientHosts;
+    /** The clients that lose their links to each new primary in this run, and so work through backups. */
+    private final List<String> backupClientHosts;
 
     /** The status in which {@link #prolongStatus} keeps replicas in this run, if any. */
     private final @Nullable ReplicaStatus prolongedStatus;
@@ -90,7 +92,9 @@ private final List<String> backupClientHosts;
         LOW_DISK_SPACE,
         SMALL_HEAP,
         EXHAUSTED_CLIENT_BUDGET,
-        ISOLATION, ISOLATION_FROM_CLIENTS, PARTITION,
+        ISOLATION,
+        ISOLATION_FROM_CLIENTS,
+        PARTITION,
         ONE_WAY_PARTITION,
         PARTIAL_PARTITION,
         LATENCY,
@@ -107,8 +111,9 @@ private final List<String> backupClientHosts;
         this.random = random;
         hosts.addAll(cluster.getNodeNames());
         hosts.addAll(clientHosts);
-this.clientHosts = clientHosts;
-backupClientHosts = drawElements(random, clientHosts, drawPercent(random, 30) ? random.nextInt(1, clientHosts.size()) : 0);
+        this.clientHosts = clientHosts;
+        backupClientHosts =
+                drawElements(random, clientHosts, drawPercent(random, 30) ? random.nextInt(1, clientHosts.size()) : 0);
         enabledFaults = drawElements(random, List.of(Fault.values()), random.nextInt(2, Fault.values().length + 1));
         meanIntervalNanos = drawMillisAsNanos(random, 150, 1500);
         maxDurationMillis = drawPercent(random, 10) ? 20_000 : random.nextLong(300, 6000);
@@ -129,36 +134,37 @@ backupClientHosts = drawElements(random, clientHosts, drawPercent(random, 30) ? 
                         node -> triggerFault(node, transitionFaultPermille),
                         node -> triggerFault(node, commitFaultPermille));
         cluster.getMonitor().setReportListener((node, report) -> {
-prolongStatus(node, report);
-if (active && report.serving() && !backupClientHosts.isEmpty() && drawPercent(random, 50)) {
-scheduler.incrementCounter("fault.PRIMARY_ISOLATION_FROM_CLIENTS");
-isolateFromClients(node, backupClientHosts, drawMillisAsNanos(random, 1000, 5000));}
-});
+            prolongStatus(node, report);
+            if (active && report.serving() && !backupClientHosts.isEmpty() && drawPercent(random, 50)) {
+                scheduler.incrementCounter("fault.PRIMARY_ISOLATION_FROM_CLIENTS");
+                isolateFromClients(node, backupClientHosts, drawMillisAsNanos(random, 1000, 5000));
+            }
+        });
         scheduleNextFault(++phaseCount);
     }
 
     /** Cuts this run's clients of backups off from {@code primaries}, which began to serve before the faults. */
-public void isolatePrimariesFromClients(List<String> primaries, long durationNanos) {
-if (!backupClientHosts.isEmpty()) {
-primaries.forEach(primary -> isolateFromClients(primary, backupClientHosts, durationNanos));
-}
-}
+    public void isolatePrimariesFromClients(List<String> primaries, long durationNanos) {
+        if (!backupClientHosts.isEmpty()) {
+            primaries.forEach(primary -> isolateFromClients(primary, backupClientHosts, durationNanos));
+        }
+    }
 
-/** Restarts each node of the first release with the current one, at a random time within {@code periodNanos}. */
-public void scheduleUpgrades(long periodNanos) {
-for (Machine machine : cluster.getMachines()) {
-if (network.runsInitialRelease(machine.getName())) {
-scheduler.schedule(random.nextLong(periodNanos), () -> {
-scheduler.incrementCounter("fault.UPGRADE");
-scheduler.printTrace("upgrade " + machine.getName());
-injectFault(Fault.KILL, machine, drawMillisAsNanos(random, 20, 500));
-network.setInitialRelease(machine.getName(), false);
-});
-}
-}
-}
+    /** Restarts each node of the first release with the current one, at a random time within {@code periodNanos}. */
+    public void scheduleUpgrades(long periodNanos) {
+        for (Machine machine : cluster.getMachines()) {
+            if (network.runsInitialRelease(machine.getName())) {
+                scheduler.schedule(random.nextLong(periodNanos), () -> {
+                    scheduler.incrementCounter("fault.UPGRADE");
+                    scheduler.printTrace("upgrade " + machine.getName());
+                    injectFault(Fault.KILL, machine, drawMillisAsNanos(random, 20, 500));
+                    network.setInitialRelease(machine.getName(), false);
+                });
+            }
+        }
+    }
 
-/** Stops injecting, and returns how long the current faults still last. */
+    /** Stops injecting, and returns how long the current faults still last. */
     public long stop() {
         active = false;
         cluster.getMachines().forEach(machine -> machine.getDisk().cancelScheduledFaults());
@@ -387,7 +393,7 @@ network.setInitialRelease(machine.getName(), false);
             case DISK_CORRUPTION -> corruptFile(disk);
             case ISOLATION -> blockLinks(List.of(machine.getName()), true, durationNanos);
             case ISOLATION_FROM_CLIENTS -> isolateFromClients(machine.getName(), clientHosts, durationNanos);
-case PARTITION, ONE_WAY_PARTITION ->
+            case PARTITION, ONE_WAY_PARTITION ->
                 blockLinks(
                         drawElements(random, hosts, random.nextInt(1, hosts.size())),
                         fault == Fault.PARTITION,
@@ -441,12 +447,12 @@ case PARTITION, ONE_WAY_PARTITION ->
     }
 
     private void isolateFromClients(String node, List<String> clients, long durationNanos) {
-scheduler.printTrace("FAULT block " + node + " <-> " + clients);
-extendFaultEnd(durationNanos);
-clients.forEach(client -> blockLink(node, client, true, durationNanos));
-}
+        scheduler.printTrace("FAULT block " + node + " <-> " + clients);
+        extendFaultEnd(durationNanos);
+        clients.forEach(client -> blockLink(node, client, true, durationNanos));
+    }
 
-private void blockSomeLinks(String node, long durationNanos) {
+    private void blockSomeLinks(String node, long durationNanos) {
         for (String host : drawElements(random, hosts, random.nextInt(1, 4))) {
             if (!host.equals(node)) {
                 blockTracedLink(node, host, durationNanos);

@@ -1,8 +1,6 @@
 package io.viewstamp.simulator.cluster;
 
-import io.viewstamp.statemachine.format.LogEntry;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.function.Predicate;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.Replica;
@@ -12,6 +10,7 @@ import io.viewstamp.server.NodeObserver;
 import io.viewstamp.simulator.disk.InjectedIoException;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
+import io.viewstamp.statemachine.format.LogEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Observes every replica, and checks after each step that the members of a group agree. */
 public final class ReplicaMonitor {
@@ -33,7 +33,7 @@ public final class ReplicaMonitor {
     private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100 * Scheduler.MILLISECOND;
 
     private final Scheduler scheduler;
-private final Predicate<String> runsInitialRelease;
+    private final Predicate<String> runsInitialRelease;
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<String, byte[]> checkpointsByPosition = new HashMap<>();
     private final LossBudget lossBudget = new LossBudget();
@@ -54,7 +54,7 @@ private final Predicate<String> runsInitialRelease;
     }
 
     ReplicaMonitor(Scheduler scheduler, Predicate<String> runsInitialRelease) {
-this.runsInitialRelease = runsInitialRelease;
+        this.runsInitialRelease = runsInitialRelease;
         this.scheduler = scheduler;
     }
 
@@ -133,10 +133,13 @@ this.runsInitialRelease = runsInitialRelease;
     }
 
     public List<String> listServingNodes(long groupId) {
-return getGroup(groupId).reportsByNode.values().stream().filter(ReplicaReport::serving).map(ReplicaReport::primary).toList();
-}
+        return getGroup(groupId).reportsByNode.values().stream()
+                .filter(ReplicaReport::serving)
+                .map(ReplicaReport::primary)
+                .toList();
+    }
 
-/** Returns the last report of every replica, one per line. */
+    /** Returns the last report of every replica, one per line. */
     public String describeReplicas() {
         StringBuilder text = new StringBuilder();
         groups.forEach((groupId, group) -> group.reportsByNode.forEach((node, report) ->
@@ -182,17 +185,20 @@ return getGroup(groupId).reportsByNode.values().stream().filter(ReplicaReport::s
     }
 
     private static boolean raisesFeatureLevel(byte[] command) {
-try {
-return command.length > 0 && LogEntry.parser().parseFrom(command, 1, command.length - 1).hasFeatureLevel();
-} catch (InvalidProtocolBufferException e) {
-throw new AssertionError("a committed command is malformed", e);
-}
-}
+        try {
+            return command.length > 0
+                    && LogEntry.parser()
+                            .parseFrom(command, 1, command.length - 1)
+                            .hasFeatureLevel();
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError("a committed command is malformed", e);
+        }
+    }
 
-private void checkCommand(String node, long groupId, long opNumber, byte[] command) {
-if (runsInitialRelease.test(node) && raisesFeatureLevel(command)) {
-reportViolation(node + " runs the first release, and executed a feature level in group " + groupId);
-}
+    private void checkCommand(String node, long groupId, long opNumber, byte[] command) {
+        if (runsInitialRelease.test(node) && raisesFeatureLevel(command)) {
+            reportViolation(node + " runs the first release, and executed a feature level in group " + groupId);
+        }
         byte[] expected = getGroup(groupId).commandsByOpNumber.putIfAbsent(opNumber, command);
         if (expected == null) {
             onCommit.accept(node);

@@ -22,7 +22,10 @@ final class InitialReleaseFilter {
     byte[] removeFeatureLevel(byte[] frame, boolean fromInitiator) {
         try {
             if (!fromInitiator) {
-                return HelloReply.parseFrom(frame).toBuilder().clearFeatureLevel().build().toByteArray();
+                return HelloReply.parseFrom(frame).toBuilder()
+                        .clearFeatureLevel()
+                        .build()
+                        .toByteArray();
             }
             Hello hello = Hello.parseFrom(frame);
             carriesReplication = hello.hasPeer() && hello.getPeer().getPurpose() != PeerHello.Purpose.CONTROL;

@@ -26,7 +26,7 @@ public final class SimulatedNetwork {
     private final Map<String, Map<String, Link>> links = new HashMap<>();
     private final Map<String, Port> portsByHost = new HashMap<>();
     private final Set<String> poweredOffHosts = new HashSet<>();
-private final Set<String> initialReleaseHosts = new HashSet<>();
+    private final Set<String> initialReleaseHosts = new HashSet<>();
 
     private record Port(List<SimulatedLoop> loops, Function<EventLoop, ConnectionHandler> handlerFactory) {}
 
@@ -83,13 +83,19 @@ private final Set<String> initialReleaseHosts = new HashSet<>();
     }
 
     /** Applies to later connections; see {@link InitialReleaseFilter}. */
-public void setInitialRelease(String host, boolean initial) {
-if (initial) { initialReleaseHosts.add(host); } else { initialReleaseHosts.remove(host); }
-}
+    public void setInitialRelease(String host, boolean initial) {
+        if (initial) {
+            initialReleaseHosts.add(host);
+        } else {
+            initialReleaseHosts.remove(host);
+        }
+    }
 
-public boolean runsInitialRelease(String host) { return initialReleaseHosts.contains(host); }
+    public boolean runsInitialRelease(String host) {
+        return initialReleaseHosts.contains(host);
+    }
 
-boolean isPowered(String host) {
+    boolean isPowered(String host) {
         return !poweredOffHosts.contains(host);
     }
 
@@ -123,8 +129,9 @@ boolean isPowered(String host) {
             } else if (port == null || !port.loops.getFirst().getProcess().isAlive()) {
                 loop.execute(() -> handler.onClosed(CloseCause.CLOSED_BY_REMOTE, "connection refused"));
             } else {
-                InitialReleaseFilter filter = runsInitialRelease(source) || runsInitialRelease(target) ? new InitialReleaseFilter() : null;
-Socket client = new Socket(this, loop, target, true, filter);
+                InitialReleaseFilter filter =
+                        runsInitialRelease(source) || runsInitialRelease(target) ? new InitialReleaseFilter() : null;
+                Socket client = new Socket(this, loop, target, true, filter);
                 Socket server = new Socket(this, Randomness.drawElement(random, port.loops), source, false, filter);
                 client.open(server, _ -> handler);
                 server.open(client, port.handlerFactory);

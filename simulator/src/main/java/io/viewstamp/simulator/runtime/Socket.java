@@ -25,9 +25,9 @@ final class Socket implements Connection {
     private final Queue<byte[]> received = new ArrayDeque<>();
     private List<byte[]> unflushed = new ArrayList<>();
     private final boolean initiator;
-private final @Nullable InitialReleaseFilter filter;
-private SimulatedLoop loop;
-private boolean handshakeSent;
+    private final @Nullable InitialReleaseFilter filter;
+    private SimulatedLoop loop;
+    private boolean handshakeSent;
     private @Nullable Socket peer;
     private @Nullable ConnectionHandler handler;
     private int maxFrameBytes = INITIAL_MAX_FRAME_BYTES;
@@ -43,10 +43,15 @@ private boolean handshakeSent;
     /** {@code last} marks the end of the stream. */
     private record Segment(long arrivalNanos, List<byte[]> frames, boolean last) {}
 
-    Socket(SimulatedNetwork network, SimulatedLoop loop, String remoteHost, boolean initiator, @Nullable InitialReleaseFilter filter) {
-this.network = network;
-this.initiator = initiator;
-this.filter = filter;
+    Socket(
+            SimulatedNetwork network,
+            SimulatedLoop loop,
+            String remoteHost,
+            boolean initiator,
+            @Nullable InitialReleaseFilter filter) {
+        this.network = network;
+        this.initiator = initiator;
+        this.filter = filter;
         this.loop = loop;
         this.remoteHost = remoteHost;
         process = loop.getProcess();
@@ -72,23 +77,29 @@ this.filter = filter;
     public void send(byte[] buffer, int offset, int length) {
         if (!closed) {
             byte[] frame = filterFrame(Arrays.copyOfRange(buffer, offset, offset + length));
-unflushed.add(frame);
-unconsumedBytes += frame.length;
+            unflushed.add(frame);
+            unconsumedBytes += frame.length;
             writable &= unconsumedBytes < network.getSendBufferBytes();
         }
     }
 
     private byte[] filterFrame(byte[] frame) {
-if (filter == null) { return frame; }
-if (!handshakeSent) { handshakeSent = true; return filter.removeFeatureLevel(frame, initiator); }
-String unknownType = network.runsInitialRelease(remoteHost) ? filter.findUnknownType(frame) : null;
-if (unknownType != null) {
-scheduler.reportFailure(new AssertionError(process.getHost() + " sent " + unknownType + " to " + remoteHost + ", which runs the first release"));
-}
-return frame;
-}
+        if (filter == null) {
+            return frame;
+        }
+        if (!handshakeSent) {
+            handshakeSent = true;
+            return filter.removeFeatureLevel(frame, initiator);
+        }
+        String unknownType = network.runsInitialRelease(remoteHost) ? filter.findUnknownType(frame) : null;
+        if (unknownType != null) {
+            scheduler.reportFailure(new AssertionError(process.getHost() + " sent " + unknownType + " to " + remoteHost
+                    + ", which runs the first release"));
+        }
+        return frame;
+    }
 
-@Override
+    @Override
     public void flush() {
         if (!closed && !unflushed.isEmpty()) {
             transmit(unflushed, false);

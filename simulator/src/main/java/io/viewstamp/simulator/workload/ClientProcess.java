@@ -46,9 +46,11 @@ final class ClientProcess {
         callbackDelayEndNanos = scheduler.getNowNanos() + durationNanos;
     }
 
-    long getNanoTime() { return runtime.nanoTime(); }
+    long getNanoTime() {
+        return runtime.nanoTime();
+    }
 
-private void runCallback(Runnable callback) {
+    private void runCallback(Runnable callback) {
         if (scheduler.getNowNanos() < callbackDelayEndNanos) {
             scheduleTask(50, 3000, callback);
         } else {

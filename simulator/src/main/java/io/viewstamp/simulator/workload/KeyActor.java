@@ -1,7 +1,5 @@
 package io.viewstamp.simulator.workload;
 
-import io.viewstamp.protocol.Empty;
-import io.viewstamp.protocol.Command;
 import static io.viewstamp.simulator.runtime.Randomness.drawElement;
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
@@ -12,6 +10,8 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.Page;
 import io.viewstamp.client.Transaction;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.GetLeaderRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.simulator.runtime.Randomness;
@@ -92,14 +92,17 @@ final class KeyActor {
     }
 
     /** Only a node may seal a namespace. The refusal is not logged, so it also leaves a gap in the request numbers. */
-void sendForbiddenCommand() {
-Command seal = Command.newBuilder().setSeal(Empty.getDefaultInstance()).build();
-process.onCompletion(namespace.getRaw().execute(seal), _ -> {
-throw new AssertionError(clientName + " has sealed " + namespace.getName());
-}, error -> process.scheduler.incrementCounter("client.SEAL." + error.getCode()));
-}
+    void sendForbiddenCommand() {
+        Command seal = Command.newBuilder().setSeal(Empty.getDefaultInstance()).build();
+        process.onCompletion(
+                namespace.getRaw().execute(seal),
+                _ -> {
+                    throw new AssertionError(clientName + " has sealed " + namespace.getName());
+                },
+                error -> process.scheduler.incrementCounter("client.SEAL." + error.getCode()));
+    }
 
-void putFenced(FencingToken token) {
+    void putFenced(FencingToken token) {
         String key = drawElement(process.random, KEYS);
         String value = createValue();
         recordCall(

@@ -1,6 +1,5 @@
 package io.viewstamp.simulator.workload;
 
-import io.viewstamp.client.ViewstampException;
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.client.FencingToken;
@@ -9,6 +8,7 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.simulator.runtime.Randomness;
 import java.time.Duration;
@@ -29,7 +29,7 @@ final class SessionActor implements ShardListener {
     private @Nullable Leadership leadership;
     private @Nullable ShardMembership membership;
     private @Nullable FencingToken lastToken;
-private boolean revocationSent;
+    private boolean revocationSent;
 
     SessionActor(ClientProcess process, String clientName, Namespace namespace, Recorder recorder) {
         this.process = process;
@@ -74,30 +74,34 @@ private boolean revocationSent;
                 process.ignoreOutcome(session.closeAsync());
             } else {
                 revocationSent = true;
-process.ignoreOutcome(namespace.revokeSessionAsync(session.getId()));
+                process.ignoreOutcome(namespace.revokeSessionAsync(session.getId()));
             }
         }
     }
 
     private void onSessionOpened(Session opened) {
         session = opened;
-revocationSent = false;
+        revocationSent = false;
         process.onCompletion(opened.whenEnded(), _ -> onSessionEnded("closed"), error -> {
-checkSessionLoss(opened, error);
-onSessionEnded("lost");});
+            checkSessionLoss(opened, error);
+            onSessionEnded("lost");
+        });
         process.ignoreOutcome(namespace.withSession(opened).putAsync("ephemeral/" + clientName, ""));
         startCampaign(opened);
         joinShardSet(opened);
     }
 
     /** Before its deadline, only a revocation or the deletion of its namespace may end a session. */
-private void checkSessionLoss(Session lost, ViewstampException error) {
-if (!revocationSent && !namespace.getName().equals(Administrator.TRANSIENT_NAMESPACE) && lost.getDeadlineNanos() - process.getNanoTime() > 0) {
-throw new AssertionError(clientName + " lost a session in " + namespace.getName() + " before its deadline: " + error.getMessage());
-}
-}
+    private void checkSessionLoss(Session lost, ViewstampException error) {
+        if (!revocationSent
+                && !namespace.getName().equals(Administrator.TRANSIENT_NAMESPACE)
+                && lost.getDeadlineNanos() - process.getNanoTime() > 0) {
+            throw new AssertionError(clientName + " lost a session in " + namespace.getName() + " before its deadline: "
+                    + error.getMessage());
+        }
+    }
 
-private void onSessionEnded(String reason) {
+    private void onSessionEnded(String reason) {
         process.scheduler.incrementCounter("client.session_" + reason);
         session = null;
         process.scheduleTask(10, 200, this::start);

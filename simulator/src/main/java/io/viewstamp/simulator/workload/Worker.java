@@ -58,8 +58,8 @@ final class Worker {
         if (token != null && drawPercent(process.random, 15)) {
             target.keys.putFenced(token);
         } else if (drawPercent(process.random, 1)) {
-target.keys.sendForbiddenCommand();
-} else if (target.isTransient()) {
+            target.keys.sendForbiddenCommand();
+        } else if (target.isTransient()) {
             target.keys.putKey();
         } else {
             target.keys.sendRandomRequest();

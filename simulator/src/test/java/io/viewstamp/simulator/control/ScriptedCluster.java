@@ -93,7 +93,19 @@ public final class ScriptedCluster {
 
     public static ScriptedCluster startInitialized(
             Scheduler scheduler, int nodeCount, long seed, NodeOptions nodeOptions) {
-        ScriptedCluster cluster = new ScriptedCluster(scheduler, nodeCount, seed, nodeOptions);
+        return initCluster(new ScriptedCluster(scheduler, nodeCount, seed, nodeOptions));
+    }
+
+    /** Returns three initialized nodes, of which {@code initialReleaseNode} announces feature level 1. */
+    public static ScriptedCluster startWithMixedReleases(long seed, String initialReleaseNode) {
+        ScriptedCluster cluster = new ScriptedCluster(3, seed);
+        cluster.network.setInitialRelease(initialReleaseNode, true);
+        cluster.getNode(initialReleaseNode).restartEmpty();
+        cluster.runForMillis(500);
+        return initCluster(cluster);
+    }
+
+    private static ScriptedCluster initCluster(ScriptedCluster cluster) {
         requireSuccess(cluster.await(cluster.sendInit("n1", CLUSTER_ID, cluster.getNodeNames())));
         cluster.run(
                 "n1",

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Leadership;
+import io.viewstamp.client.Namespace;
 import io.viewstamp.client.OutcomeUnknownException;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.simulator.control.Requests;
+import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.time.Duration;
@@ -157,5 +161,51 @@ class AnyMemberTest extends ScriptedFailureTest {
             cluster.runForMillis(100);
             assertThat(readPage.get().getKeyValues(0).getValue().toStringUtf8()).isEqualTo("old");
         }
+    }
+
+    @Test
+    void backlogOfABackupPostponesExpiryUntilItEnds() {
+        startCluster();
+        connectToBackup().openSession();
+        ScriptedClient dead = new ScriptedClient(cluster, "dead");
+        dead.becomeLeader();
+        dead.process.terminate(false);
+        CompletableFuture<Leadership> successor = client.openSession().campaignAsync(ScriptedClient.ELECTION, "");
+
+        for (int pauseCount = 0; pauseCount < 40; pauseCount++) {
+            cluster.getNode(backups.getFirst()).stallReplicaLoop(0, 150);
+            cluster.runForMillis(200);
+        }
+        assertThat(successor).isNotDone();
+        cluster.runForMillis(2_000);
+        assertThat(successor).isCompleted();
+    }
+
+    @Test
+    void streamThatIsCancelledBeforeItsFirstResponseKeepsNoBuffer() {
+        startCluster();
+        cluster.getNode(primary).pause(1_000);
+        client.await(client.namespace.watchAsync(KeyRange.prefix("k".repeat(3_000)), 0, _ -> {}));
+        cluster.runForMillis(2_000);
+        assertThat(cluster.getNode(primary).getBudget().getBuffers().getUsed()).isZero();
+    }
+
+    /** The simulated network fails the test if a node of the first release is sent a message that it cannot decode. */
+    @Test
+    void watchLeavesAFormerPrimaryWhileAMemberRunsTheFirstRelease() {
+        cluster = ScriptedCluster.startWithMixedReleases(seed, "n1");
+        client = new ScriptedClient(cluster, "worker");
+        cluster.run("n2", Requests.create("mixed"));
+        cluster.run("n2", Requests.transferPrimary("mixed", "n2"));
+        Namespace mixed = client.client.getNamespace("mixed");
+        client.await(mixed.watchAsync(KeyRange.prefix("key"), 0, event -> eventRevisions.add(event.revision())));
+
+        cluster.run("n2", Requests.transferPrimary("mixed", "n1"));
+        cluster.runForMillis(2_000);
+        long revision = client.await(mixed.putAsync("key", "value"));
+
+        cluster.runForMillis(100);
+        assertThat(eventRevisions).containsExactly(revision);
+        assertThat(client.await(mixed.getInfoAsync()).getFeatureLevel()).isEqualTo(FeatureLevel.INITIAL);
     }
 }

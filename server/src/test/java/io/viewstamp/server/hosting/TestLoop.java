@@ -1,0 +1,59 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.server.runtime.EventLoop;
+import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.Transport;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/** An event loop with a manual clock. The test decides when an iteration ends. */
+final class TestLoop implements EventLoop {
+    final Loop loop;
+    long nowMillis;
+
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+    TestLoop() {
+        NodeRuntime runtime = (NodeRuntime) Proxy.newProxyInstance(
+                NodeRuntime.class.getClassLoader(),
+                new Class<?>[] {NodeRuntime.class},
+                (_, method, _) -> switch (method.getName()) {
+                    case "getNanoTime" -> TimeUnit.MILLISECONDS.toNanos(nowMillis);
+                    case "createRandom" -> new SplittableRandom(1);
+                    case "getReplicaLoops" -> List.of();
+                    case "getControlLoop" -> this;
+                    default -> null;
+                });
+        loop = new Transport(new Transport.Settings("n1", "n1:1", null, 1, 1), runtime, null, error -> {
+                    throw new AssertionError(error);
+                })
+                .getControlLoop();
+    }
+
+    /** Runs the end of this iteration, and the tasks that it schedules for the next. */
+    void startNextIteration() {
+        loop.defer(() -> {});
+        tasks.remove().run();
+        for (int taskCount = tasks.size(); taskCount > 0; taskCount--) {
+            tasks.remove().run();
+        }
+    }
+
+    boolean isIdle() {
+        return tasks.isEmpty();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        tasks.add(task);
+    }
+}

@@ -1,0 +1,65 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.server.transport.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A connection with one caller, which records its responses. */
+final class TestSource extends RequestSource {
+    final GroupCaller caller;
+    final List<Response> responses = new ArrayList<>();
+    Response routeNotice;
+    int featureLevel = FeatureLevel.CURRENT;
+    boolean writable = true;
+    boolean forwardingMember;
+
+    private final Loop loop;
+    private long lastRequestId;
+
+    TestSource(TestLoop testLoop, RequestLimit.GroupShare share) {
+        loop = testLoop.loop;
+        caller = new GroupCaller(this, null, () -> routeNotice, share, loop);
+    }
+
+    static Request.Builder createRead() {
+        return Request.newBuilder().setRange(RangeRequest.getDefaultInstance());
+    }
+
+    OpenRequest tryOpen(Request.Builder request, int weight) {
+        return caller.tryOpen(request.setId(++lastRequestId).build(), weight, loop.getNanoTime());
+    }
+
+    @Override
+    void send(Response response) {
+        responses.add(response);
+    }
+
+    @Override
+    boolean isWritable() {
+        return writable;
+    }
+
+    @Override
+    boolean isNode() {
+        return false;
+    }
+
+    @Override
+    int getFeatureLevel() {
+        return featureLevel;
+    }
+
+    @Override
+    boolean isForwardingMember() {
+        return forwardingMember;
+    }
+
+    @Override
+    void abort(String detail) {
+        throw new AssertionError(detail);
+    }
+}
