@@ -34,20 +34,26 @@ class BenchTest {
     Path directory;
 
     @Test
-    void killUnderLoadWithShardSetsIsMeasuredAndAttributed() throws IOException {
+    void deployWithANodeFailureIsMeasuredAndAttributed() throws IOException {
         Path workload = Files.writeString(directory.resolve("workload.json"), """
                 {"base": "forlane-minimal", "node_count": 3, "namespace_count": 3, "five_member_namespace_count": 0,
-                 "session_count": 40, "shard_set_fraction": 0.5, "warm_up_seconds": 0, "duration_seconds": 1}
+                 "session_count": 40, "shard_set_fraction": 0.5, "warm_up_seconds": 2, "duration_seconds": 1,
+                 "deploy_seconds": 6}
                 """);
         JsonNode result = runBench(
-                0, workload + " --faults kill --outage 5s --recovery 1s --stages --output-directory " + directory);
+                0, workload + " --faults deploy --outage 5s --recovery 1s --stages --output-directory " + directory);
 
-        assertThat(result.at("/kill/view_change_count").asLong()).isPositive();
-        assertThat(result.at("/kill/failover_p99_ms").asDouble()).isPositive();
-        assertThat(result.at("/kill/slowest_stages_ms")).isNotEmpty();
-        assertThat(directory.resolve(result.at("/kill/node").asText() + ".log"))
+        assertThat(result.at("/deploy/view_change_count").asLong()).isPositive();
+        assertThat(result.at("/deploy/failover_p99_ms").asDouble()).isPositive();
+        assertThat(result.at("/deploy/slowest_stages_ms")).isNotEmpty();
+        assertThat(directory.resolve(result.at("/deploy/node").asText() + ".log"))
                 .content()
                 .contains("event=serving");
+        assertThat(result.at("/deploy/grant_count").asInt())
+                .isPositive()
+                .isGreaterThanOrEqualTo(result.at("/deploy/shard_count").asInt());
+        assertThat(result.at("/deploy/unowned_max_ms").asDouble()).isFinite();
+        assertThat(result.at("/deploy/errors")).isEmpty();
         Set<String> elections = new HashSet<>();
         CompactHistory.openDirectory(directory.resolve("history"))
                 .forEachOperation(

@@ -161,6 +161,10 @@ public final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "system=" + system + " does not support " + (stages ? "--stages" : "--faults"));
         }
+        if (faultOptions.listFaults().contains(Fault.DEPLOY)
+                && (workload.shardCount() * workload.shardSetFraction() == 0 || workload.sharedClients())) {
+            throw new IllegalArgumentException("--faults=deploy needs shard sets, and shared_clients=false");
+        }
         if ((workload.tls() && !endpoints.isEmpty()) != (credentialDirectory != null)) {
             throw new IllegalArgumentException(
                     "TLS with --endpoints needs --credentials, which applies to nothing else");
@@ -183,10 +187,11 @@ public final class BenchCommand implements Callable<Integer> {
                 return PacketFilter.relaunchInPrivateNetwork();
             }
         }
-        Path interrupts = Path.of("/proc/interrupts");
         CoreAssignment cores = CoreAssignment.assignCores(
-                        CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount())
-                .excludeInterruptCore(Files.exists(interrupts) ? Files.readAllLines(interrupts) : List.of());
+                CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount());
+        if (cores.isPinned()) {
+            cores = DiskInterrupts.findCore().map(cores::excludeGeneratorCore).orElse(cores);
+        }
         List<String> jvmOptions = new ArrayList<>(stages ? StageAttribution.NODE_JVM_OPTIONS : List.of());
         jvmOptions.addAll(nodeJvmOptions);
         try (Driver.Cluster cluster = driver.startCluster(new Driver.Layout(

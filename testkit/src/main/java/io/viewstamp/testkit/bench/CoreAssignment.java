@@ -47,29 +47,10 @@ public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> gene
                 .toList();
     }
 
-    /**
-     * Takes from the generators a core that has handled most device interrupts. A disk with one queue costs it a
-     * quarter of its time, and an event loop that runs there falls behind by hundreds of milliseconds.
-     *
-     * @param interruptTable the lines of /proc/interrupts
-     */
-    CoreAssignment excludeInterruptCore(List<String> interruptTable) {
-        if (interruptTable.isEmpty()) {
-            return this;
-        }
-        List<String> columns = List.of(interruptTable.getFirst().strip().split(" +", -1));
-        long[] counts = new long[columns.size()];
-        for (String line : interruptTable) {
-            String[] fields = line.strip().split(" +", -1);
-            if (fields[0].matches("[0-9]+:")) {
-                Arrays.setAll(counts, index -> counts[index] + Long.parseLong(fields[index + 1]));
-            }
-        }
-        long totalCount = Arrays.stream(counts).sum();
-        List<Integer> remaining = generatorCores.stream()
-                .filter(core ->
-                        !columns.contains("CPU" + core) || 2 * counts[columns.indexOf("CPU" + core)] <= totalCount)
-                .toList();
+    /** Takes {@code core} from the generators, unless they have few. */
+    CoreAssignment excludeGeneratorCore(int core) {
+        List<Integer> remaining =
+                generatorCores.stream().filter(other -> other != core).toList();
         return remaining.size() < MIN_GENERATOR_CORE_COUNT ? this : new CoreAssignment(coresByNode, remaining);
     }
 

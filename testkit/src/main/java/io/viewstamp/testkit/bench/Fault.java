@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.bench;
 
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -10,19 +12,24 @@ enum Fault {
     PAUSE,
     PARTITION,
     ROLLING_RESTART,
-    RESTART_ALL;
+    RESTART_ALL,
+    /** A rolling deploy of all workers, with a {@link #KILL} during it. */
+    DEPLOY;
 
     /** Throws {@link IllegalArgumentException} for an unknown name. */
     static List<Fault> parseNames(List<String> names) {
         List<String> known = Stream.of(values()).map(Fault::getOptionName).toList();
-        if (names.equals(List.of("all"))) {
-            return List.of(values());
+        List<Fault> faults = new ArrayList<>();
+        for (String name : names) {
+            if (name.equals("all")) {
+                faults.addAll(EnumSet.range(KILL, RESTART_ALL));
+            } else if (known.contains(name)) {
+                faults.add(values()[known.indexOf(name)]);
+            } else {
+                throw new IllegalArgumentException("--faults=" + name + " must be 'all' or one of " + known);
+            }
         }
-        if (!known.containsAll(names)) {
-            throw new IllegalArgumentException(
-                    "--faults=" + String.join(",", names) + " must be 'all' or a list of " + known);
-        }
-        return names.stream().map(name -> values()[known.indexOf(name)]).toList();
+        return faults;
     }
 
     String getOptionName() {

@@ -12,7 +12,8 @@ final class FaultOptions {
             paramLabel = "LIST",
             split = ",",
             description =
-                    "Follows the measured time with these, in order: kill, pause, partition, rolling-restart, restart-all; or all.")
+                    "Follows the measured time with these, in order: kill, pause, partition, rolling-restart, restart-all,"
+                            + " deploy. 'all' is all but deploy.")
     private List<String> names = List.of();
 
     @Option(

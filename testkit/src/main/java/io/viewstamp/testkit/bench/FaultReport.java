@@ -3,8 +3,10 @@ package io.viewstamp.testkit.bench;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.load.LatencyTimeline;
 import io.viewstamp.testkit.load.LoadRun;
+import io.viewstamp.testkit.load.ShardMovement;
 import io.viewstamp.testkit.load.WindowStatistics;
 import io.viewstamp.testkit.stages.StageAttribution;
+import io.viewstamp.testkit.workload.NamespacePlan;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,11 +35,15 @@ final class FaultReport {
     void addTo(Report report, String name, @Nullable StageReporter stageReporter) {
         switch (episode.fault()) {
             case KILL, PAUSE, PARTITION -> addFailover(stageReporter);
+            case DEPLOY -> {
+                addShardMovement();
+                addFailover(stageReporter);
+            }
             case ROLLING_RESTART, RESTART_ALL -> {}
         }
         addReturn();
         addCount("expired_session_count", "expired", episode.expiredSessionCount());
-        WindowStatistics whole = run.measureWindow(times.faultNanos(), episode.endNanos(), _ -> true);
+        WindowStatistics whole = run.measureWindow(times.startNanos(), episode.endNanos(), _ -> true);
         addCount("lost_grant_count", "lost", whole.getLostGrantCount());
         addCount("failed_count", "failed", whole.getFailedCount());
         addCount("view_change_count", "views", episode.groupChanges().viewChangeCount());
@@ -46,6 +52,25 @@ final class FaultReport {
         figures.addDecimal("generator_cpu_cores", episode.cpuUsage().generatorCores())
                 .addField("errors", whole.getErrorCounts());
         report.addReport(name, figures).addSummary("%s%s", name, summary);
+    }
+
+    private void addShardMovement() {
+        ShardMovement movement =
+                ShardMovement.measure(run.openHistory(), times.startNanos(), episode.endNanos(), times.faultNanos());
+        addCount(
+                "shard_count",
+                "shards",
+                run.getNamespaces().stream()
+                        .mapToInt(NamespacePlan::shardSetSize)
+                        .sum());
+        addCount("grant_count", "grants", movement.getGrantCount());
+        addCount("moved_shard_count", "moved", movement.getMovedShardCount());
+        addFigure("unowned_p99_ms", "unowned", movement.getUnownedTimes().getPercentileMillis(99));
+        figures.addLatencies("unowned", movement.getUnownedTimes());
+        addFigure(
+                "failover_unowned_max_ms",
+                "unowned_in_failover",
+                movement.getUnownedTimesInFailover().getPercentileMillis(100));
     }
 
     private void addFailover(@Nullable StageReporter stageReporter) {

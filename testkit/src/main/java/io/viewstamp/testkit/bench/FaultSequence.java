@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 final class FaultSequence {
     private static final Logger LOG = LoggerFactory.getLogger(FaultSequence.class);
 
-    /** When a fault began, when its removal began, and when all groups were healthy again. */
-    record Times(long faultNanos, long returnNanos, long healthyNanos) {}
+    /** When an episode, its fault and the removal of that began, and when all groups were healthy again. */
+    record Times(long startNanos, long faultNanos, long returnNanos, long healthyNanos) {}
 
     /**
      * One completed fault.
@@ -65,6 +65,7 @@ final class FaultSequence {
             case PARTITION -> partitionServer(target);
             case ROLLING_RESTART -> restartOneByOne();
             case RESTART_ALL -> restartAll();
+            case DEPLOY -> deployWorkers(target);
         };
         Thread.sleep(options.recovery);
         run.refreshCounts();
@@ -93,6 +94,15 @@ final class FaultSequence {
         return failTemporarily(() -> PacketFilter.isolateServer(target), PacketFilter::removeRules);
     }
 
+    private Times deployWorkers(ServerProcess target) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        run.startDeploy();
+        Thread.sleep(Math.round(1000 * run.getWorkload().deploySeconds() / 3));
+        Times kill = failTemporarily(target::kill, target::launch);
+        run.waitUntilDeployed();
+        return new Times(startNanos, kill.faultNanos(), kill.returnNanos(), kill.healthyNanos());
+    }
+
     private Times restartOneByOne() {
         long startNanos = System.nanoTime();
         for (ServerProcess server : cluster.getServers()) {
@@ -117,6 +127,6 @@ final class FaultSequence {
     private Times waitUntilHealthy(long faultNanos, long returnNanos) {
         cluster.waitUntilHealthy();
         LOG.info("all groups are healthy");
-        return new Times(faultNanos, returnNanos, System.nanoTime());
+        return new Times(faultNanos, faultNanos, returnNanos, System.nanoTime());
     }
 }

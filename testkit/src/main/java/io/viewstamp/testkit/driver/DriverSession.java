@@ -22,9 +22,16 @@ public interface DriverSession {
     /** Completes when this session leads. */
     CompletableFuture<Grant> campaign(String election);
 
-    /** Joins {@code shardSet}. {@code onAcquired} receives the name of each shard's election, and its grant. */
+    /**
+     * Joins {@code shardSet}. {@code onAcquired} receives the name of each shard's election, and its grant. {@code
+     * onReplaced} runs when a successor with the same {@code instanceId} has taken over.
+     */
     default CompletableFuture<?> joinShardSet(
-            String shardSet, int shardCount, String instanceId, BiConsumer<String, Grant> onAcquired) {
+            String shardSet,
+            int shardCount,
+            String instanceId,
+            BiConsumer<String, Grant> onAcquired,
+            Runnable onReplaced) {
         throw new UnsupportedOperationException("this system has no shard sets; use shard_set_fraction=0");
     }
 

@@ -5,13 +5,13 @@ import io.viewstamp.client.Entry;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Leadership;
-import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.WatchEvent;
@@ -159,9 +159,18 @@ final class ViewstampDriverNamespace implements DriverNamespace {
 
         @Override
         public CompletableFuture<?> joinShardSet(
-                String shardSet, int shardCount, String instanceId, BiConsumer<String, Grant> onAcquired) {
+                String shardSet,
+                int shardCount,
+                String instanceId,
+                BiConsumer<String, Grant> onAcquired,
+                Runnable onReplaced) {
             CompletableFuture<ShardMembership> joined = new CompletableFuture<>();
-            return session.joinShardSetAsync(shardSet, shardCount, instanceId, new ShardAdapter(joined, onAcquired))
+            return session.joinShardSetAsync(
+                            shardSet,
+                            shardCount,
+                            instanceId,
+                            ShardOptions.defaults().withInstanceId(instanceId),
+                            new ShardAdapter(joined, onAcquired, onReplaced))
                     .thenAccept(joined::complete);
         }
 
@@ -172,7 +181,9 @@ final class ViewstampDriverNamespace implements DriverNamespace {
     }
 
     private record ShardAdapter(
-            CompletableFuture<ShardMembership> joined, BiConsumer<String, DriverSession.Grant> receiver)
+            CompletableFuture<ShardMembership> joined,
+            BiConsumer<String, DriverSession.Grant> receiver,
+            Runnable replacementListener)
             implements ShardListener {
         @Override
         public void onAcquired(int shard, long token) {
@@ -185,6 +196,11 @@ final class ViewstampDriverNamespace implements DriverNamespace {
         @Override
         public void onReleased(int shard) {
             // The grant reports its own end.
+        }
+
+        @Override
+        public void onReplaced() {
+            replacementListener.run();
         }
     }
 
@@ -201,8 +217,7 @@ final class ViewstampDriverNamespace implements DriverNamespace {
 
         @Override
         public void onLost(Consumer<Boolean> callback) {
-            leadership.onLost(reason ->
-                    callback.accept(reason != LossReason.DEADLINE_PASSED && reason != LossReason.SESSION_ENDED));
+            leadership.onLost(reason -> callback.accept(reason.isHandoff()));
         }
 
         @Override

@@ -25,7 +25,7 @@ final class Candidate {
     }
 
     private void campaign() {
-        if (context.closing || session.whenEnded().isDone()) {
+        if (context.closing || handle.isRetired() || session.whenEnded().isDone()) {
             firstGrant.complete(null);
             return;
         }

@@ -12,6 +12,8 @@ record GeneratorCommand(Step step, double rateFactor, String namespace, int shar
         /** Applies to {@code namespace} only, unless that is empty. */
         CHANGE_RATE,
         START_CLOSED_LOOP,
+        START_DEPLOY,
+        FINISH_DEPLOY,
         /** Only produces a reply. */
         REPORT_COUNTS,
         /** Stops scheduling, and waits for every scheduled operation. */

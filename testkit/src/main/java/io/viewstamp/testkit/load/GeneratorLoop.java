@@ -24,6 +24,7 @@ final class GeneratorLoop {
     private final Map<Integer, DriverClient> clientsByIndex = new HashMap<>();
     private final List<WorkerHandle> handles = new ArrayList<>();
     private final Scheduler scheduler;
+    private CompletableFuture<Void> deployed = CompletableFuture.completedFuture(null);
 
     GeneratorLoop(LoopContext context, Map<String, AliasTable> keySamplers) {
         this.context = context;
@@ -43,13 +44,11 @@ final class GeneratorLoop {
                 int clientIndex = context.workload.sharedClients() ? 0 : user.worker();
                 DriverClient client = clientsByIndex.computeIfAbsent(
                         clientIndex, _ -> context.openClient(settings.getCallTimeoutMillis()));
-                handles.add(new WorkerHandle(context, namespace, user, client, keySampler));
+                handles.add(new WorkerHandle(context, namespace, user, client, keySampler, 0));
                 rates.add(namespace.opsPerSecond() / loopCount / localUsers.size());
             }
         }
         scheduler = new Scheduler(context, handles, rates.toDoubleArray());
-        // Connecting in namespace order would send all loops to one node at a time.
-        Collections.shuffle(handles, context.random);
         context.schedule(this::updateIntervals, INTERVAL_UPDATE_NANOS);
     }
 
@@ -74,12 +73,15 @@ final class GeneratorLoop {
     private CompletableFuture<Void> runStep(GeneratorCommand command, List<NamespacePlan> share) {
         return switch (command.step()) {
             case PRELOAD -> new BulkClient(context).preloadNamespaces(share);
-            case CONNECT ->
-                Futures.forEachInWindow(context.loop, handles.iterator(), CONCURRENT_CONNECTS, WorkerHandle::connect);
+            case CONNECT -> connectWorkers();
             case CAMPAIGN -> runNow(() -> handles.forEach(WorkerHandle::joinElections));
             case START_OPEN_LOOP -> runNow(() -> scheduler.startOpenLoop(command.rateFactor()));
             case CHANGE_RATE -> runNow(() -> scheduler.setRateFactor(command.namespace(), command.rateFactor()));
             case START_CLOSED_LOOP -> runNow(scheduler::startClosedLoop);
+            case START_DEPLOY ->
+                runNow(() -> deployed = new RollingDeploy(context, handles, clientsByIndex, scheduler)
+                        .replaceWorkers(Math.round(1e9 * context.workload.deploySeconds())));
+            case FINISH_DEPLOY -> deployed;
             case REPORT_COUNTS -> runNow(() -> {});
             case STOP -> scheduler.stop();
             case FINISH_WATCHES ->
@@ -94,6 +96,17 @@ final class GeneratorLoop {
                         DriverClient::closeAsync);
             case READ_BACK -> new BulkClient(context).readBackNamespaces(share);
         };
+    }
+
+    /** Connecting in namespace order would send all loops to one node at a time. */
+    private CompletableFuture<Void> connectWorkers() {
+        List<WorkerHandle> shuffled = new ArrayList<>(handles);
+        Collections.shuffle(shuffled, context.random);
+        return Futures.forEachInWindow(
+                context.loop,
+                shuffled.iterator(),
+                CONCURRENT_CONNECTS,
+                handle -> handle.connect().thenCompose(_ -> handle.startCampaigns(true)));
     }
 
     private static CompletableFuture<Void> runNow(Runnable action) {

@@ -8,6 +8,7 @@ import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.history.Operation;
 import io.viewstamp.testkit.load.GeneratorCommand.Step;
 import io.viewstamp.testkit.workload.NamespacePlan;
+import io.viewstamp.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -68,6 +69,10 @@ public final class LoadRun implements AutoCloseable {
 
     public List<NamespacePlan> getNamespaces() {
         return namespaces;
+    }
+
+    public Workload getWorkload() {
+        return settings.workload();
     }
 
     public DriverAdmin getAdmin() {
@@ -132,6 +137,15 @@ public final class LoadRun implements AutoCloseable {
     /** As {@link #changeRate}, for one namespace. */
     public void changeNamespaceRate(String namespace, double rateFactor) throws InterruptedException {
         runStep(Step.CHANGE_RATE, rateFactor, namespace);
+    }
+
+    /** Begins to replace every worker by a new client with the same instance id. Requires separate clients. */
+    public void startDeploy() throws InterruptedException {
+        runStep(Step.START_DEPLOY, 0);
+    }
+
+    public void waitUntilDeployed() throws InterruptedException {
+        runStep(Step.FINISH_DEPLOY, 0);
     }
 
     /** Keeps a fixed, large number of operations pending until {@link #stopLoad}. */

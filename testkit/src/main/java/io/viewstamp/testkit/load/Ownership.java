@@ -43,7 +43,9 @@ final class Ownership {
         if (grant.getDeadlineNanos() > ownership.startNanos) {
             ownership.active = true;
             ownership.recordOffset = context.history.append(ownership.createInterval(grant.getDeadlineNanos(), ""));
-            context.leaders.add(ownership);
+            if (!handle.isRetired()) {
+                context.leaders.add(ownership);
+            }
             grant.onLost(voluntary -> ownership.endInterval(context.closing ? "" : voluntary ? RESIGNED : LOST));
         }
         return ownership;
@@ -51,6 +53,10 @@ final class Ownership {
 
     boolean isActive() {
         return active;
+    }
+
+    boolean isHeldBy(WorkerHandle worker) {
+        return handle == worker;
     }
 
     String getNamespace() {

@@ -59,6 +59,10 @@ final class Scheduler {
         timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.workload.timeoutMillis());
     }
 
+    void replaceHandle(int index, WorkerHandle handle) {
+        handles[index] = handle;
+    }
+
     void startOpenLoop(double rateFactor) {
         closedLoop = false;
         setRateFactor("", rateFactor);

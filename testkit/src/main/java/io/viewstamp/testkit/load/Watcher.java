@@ -52,6 +52,10 @@ final class Watcher implements DriverNamespace.WatchListener {
                 .thenCompose(answer -> awaitProgress(answer.revision(), deadlineNanos));
     }
 
+    void stopRestarting() {
+        watch = null;
+    }
+
     private CompletableFuture<Void> awaitProgress(long revision, long deadlineNanos) {
         if (watch == null) {
             return CompletableFuture.completedFuture(null);

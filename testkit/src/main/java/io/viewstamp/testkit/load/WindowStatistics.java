@@ -2,13 +2,10 @@ package io.viewstamp.testkit.load;
 
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.history.Operation;
-import io.viewstamp.testkit.history.OperationKind;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Figures for the operations that were scheduled, and the grants that ended, in one time window. */
@@ -39,32 +36,13 @@ public final class WindowStatistics {
     }
 
     private void addNamespace(CompactHistory history, String namespace) {
-        Map<String, NavigableMap<Long, Operation>> intervalsByElection = new HashMap<>();
-        Function<Operation, NavigableMap<Long, Operation>> getIntervals =
-                lead -> intervalsByElection.computeIfAbsent(lead.call().election(), _ -> new TreeMap<>());
-        // The successor of a grant that ends in the window may be recorded after the window. Each of its renewals
-        // replaces its record, also during this scan, and every version has the time of the grant.
-        history.forEachScheduledBetween(
-                namespace,
-                startNanos,
-                Long.MAX_VALUE,
-                operation -> {
-                    if (operation.kind() == OperationKind.LEAD) {
-                        getIntervals.apply(operation).put(operation.call().token(), operation);
-                    } else if (operation.scheduledNanos() < endNanos) {
-                        addOperation(operation);
-                    }
-                },
-                replaced -> {
-                    if (replaced.kind() == OperationKind.LEAD) {
-                        getIntervals.apply(replaced).putIfAbsent(replaced.call().token(), replaced);
-                    }
-                });
-        intervalsByElection.values().forEach(this::addIntervals);
+        GrantIntervals.collectByElection(history, namespace, startNanos, this::addOperation)
+                .values()
+                .forEach(this::addIntervals);
     }
 
     private void addOperation(Operation operation) {
-        if (!operation.kind().isKeyAccess()) {
+        if (!operation.kind().isKeyAccess() || operation.scheduledNanos() >= endNanos) {
             return;
         }
         sendDelays.recordLatency(operation.invokeNanos() - operation.scheduledNanos());

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** One worker's handle on one namespace: it sends and records operations, and keeps the worker's session there. */
 final class WorkerHandle {
     private static final long NOT_RECORDED = -1;
-    private static final String SHARD_SET = "shards";
+    static final String SHARD_SET = "shards";
     private static final long ATTEMPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     final String clientName;
@@ -36,6 +36,14 @@ final class WorkerHandle {
     private final DriverClient client;
     private final AliasTable keySampler;
     private final @Nullable Watcher watcher;
+    private final int generation;
+
+    /** Completes when this handle is no longer a member of the shard set, and will not rejoin. */
+    private final CompletableFuture<Void> replaced = new CompletableFuture<>();
+
+    private boolean retiring;
+    private boolean retired;
+    private int pendingCount;
     private @Nullable DriverSession session;
     private long lastSequence;
 
@@ -49,13 +57,15 @@ final class WorkerHandle {
             NamespacePlan namespace,
             NamespacePlan.User user,
             DriverClient client,
-            AliasTable keySampler) {
+            AliasTable keySampler,
+            int generation) {
         this.context = context;
         this.namespace = namespace;
         this.user = user;
         this.client = client;
         this.keySampler = keySampler;
-        clientName = "w" + user.worker();
+        this.generation = generation;
+        clientName = getInstanceId() + (generation == 0 ? "" : "." + generation);
         target = client.openNamespace(namespace.name());
         lastKey = namespace.formatKey(0);
         watcher = user.watchedGroup() < 0
@@ -69,20 +79,57 @@ final class WorkerHandle {
     }
 
     static int parseWorker(String clientName) {
-        return Integer.parseInt(clientName, 1, clientName.length(), 10);
+        int dotIndex = clientName.indexOf('.');
+        return Integer.parseInt(clientName, 1, dotIndex < 0 ? clientName.length() : dotIndex, 10);
     }
 
-    /** Opens the connection, the watch and the session, and wins the elections that this worker leads first. */
+    int getWorker() {
+        return user.worker();
+    }
+
+    private String getInstanceId() {
+        return "w" + user.worker();
+    }
+
+    /** Returns the handle of this worker's next process, which has {@code newClient}. */
+    WorkerHandle createSuccessor(DriverClient newClient) {
+        retiring = true;
+        if (session == null || namespace.shardSetSize() == 0) {
+            replaced.complete(null);
+        }
+        return new WorkerHandle(context, namespace, user, newClient, keySampler, generation + 1);
+    }
+
+    /** Completes when the successor has the shards, and this handle's client can close without failing a call. */
+    CompletableFuture<Void> retire() {
+        return replaced.thenCompose(_ -> finishWatch()).thenCompose(_ -> {
+            retired = true;
+            context.leaders.removeIf(ownership -> ownership.isHeldBy(this));
+            if (watcher != null) {
+                watcher.stopRestarting();
+            }
+            return awaitPendingCalls();
+        });
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    private CompletableFuture<Void> awaitPendingCalls() {
+        return pendingCount == 0
+                ? CompletableFuture.completedFuture(null)
+                : context.delay(ATTEMPT_DELAY_NANOS).thenCompose(_ -> awaitPendingCalls());
+    }
+
+    /** Opens the connection, the watch and the session, and joins the shard set. */
     CompletableFuture<?> connect() {
         CompletableFuture<?> connected =
                 watcher == null ? context.retry(() -> target.get(lastKey)) : context.retry(watcher::start);
         if (!user.hasSession()) {
             return connected;
         }
-        return connected
-                .thenCompose(_ -> context.retry(this::openSession))
-                .thenCompose(_ -> joinShardSet())
-                .thenCompose(_ -> startCampaigns(true));
+        return connected.thenCompose(_ -> context.retry(this::openSession)).thenCompose(_ -> joinShardSet());
     }
 
     /** Starts the candidacies that are, or are not, marked as initial leader; completes when all of them lead. */
@@ -101,6 +148,12 @@ final class WorkerHandle {
         startCampaigns(false);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // As in joinElections.
+    void joinAllElections() {
+        startCampaigns(true);
+        startCampaigns(false);
+    }
+
     private CompletableFuture<?> joinShardSet() {
         DriverSession member = session;
         if (member == null || namespace.shardSetSize() == 0) {
@@ -109,8 +162,9 @@ final class WorkerHandle {
         return context.retry(() -> member.joinShardSet(
                 SHARD_SET,
                 namespace.shardSetSize(),
-                clientName,
-                (election, grant) -> Ownership.startRecording(context, this, election, grant)));
+                getInstanceId(),
+                (election, grant) -> Ownership.startRecording(context, this, election, grant),
+                () -> replaced.complete(null)));
     }
 
     CompletableFuture<Void> finishWatch() {
@@ -135,10 +189,13 @@ final class WorkerHandle {
         }
         context.expiredSessionCount++;
         session = null;
+        if (retiring) {
+            replaced.complete(null);
+            return;
+        }
         context.retryInBackground(() -> openSession().thenRun(() -> {
             joinShardSet();
-            startCampaigns(true);
-            startCampaigns(false);
+            joinAllElections();
         }));
     }
 
@@ -194,7 +251,9 @@ final class WorkerHandle {
 
     private void recordCompletion(
             CompletableFuture<Answer> future, Operation invocation, long recordOffset, Runnable onDone) {
+        pendingCount++;
         future.handle((answer, error) -> {
+                    pendingCount--;
                     Operation completed = complete(invocation, answer, error);
                     boolean retrying = shouldRetry(completed);
                     Operation recorded = retrying ? completed.withScheduledNanos(LoopContext.UNSCHEDULED) : completed;

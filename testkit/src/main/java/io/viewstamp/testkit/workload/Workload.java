@@ -15,6 +15,7 @@ import java.util.List;
  * @param globalKeyRanking ranks all keys in one Zipf distribution and assigns them to namespaces round-robin, which
  *     replaces {@code namespaceZipfExponent}
  * @param sharedClients all workers of one event loop use one client, instead of one each
+ * @param deploySeconds the duration of a rolling deploy, if the run has one
  * @param partCount divides the namespaces into parts of about equal rate, of which a run drives only {@code partIndex}
  * @param capacitySearch searches for the highest rate instead of offering {@code opsPerSecond}
  */
@@ -48,6 +49,7 @@ public record Workload(
         int timeoutMillis,
         double warmUpSeconds,
         double durationSeconds,
+        double deploySeconds,
         int partIndex,
         int partCount,
         List<ExtraNamespace> extraNamespaces) {
@@ -96,6 +98,7 @@ public record Workload(
         checkRange("timeout_millis", timeoutMillis, 1, 600_000);
         checkRange("warm_up_seconds", warmUpSeconds, 0, 86_400);
         checkRange("duration_seconds", durationSeconds, 0.1, 86_400);
+        checkRange("deploy_seconds", deploySeconds, 1, 300);
         checkRange("part_count", partCount, 1, namespaceCount);
         checkRange("part_index", partIndex, 0, partCount - 1);
         extraNamespaces = List.copyOf(extraNamespaces);

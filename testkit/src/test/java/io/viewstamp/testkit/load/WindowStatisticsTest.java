@@ -86,6 +86,34 @@ class WindowStatisticsTest {
         }
     }
 
+    @Test
+    void shardMovementSeparatesInstancesAndTheFailover() throws IOException {
+        try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, "w")) {
+            writer.append(createGrant("w1", "shards/0", 10, 150));
+            writer.append(createGrant("w1.1", "shards/0", 154, 9000));
+            writer.append(createGrant("w1", "shards/1", 11, 990));
+            writer.append(createGrant("w12", "shards/1", 1290, 9000));
+            writer.append(createGrant("w2", "shard-0", 500, 9000));
+        }
+        ShardMovement movement = ShardMovement.measure(
+                CompactHistory.openDirectory(directory),
+                100 * MILLISECOND_NANOS,
+                8000 * MILLISECOND_NANOS,
+                1000 * MILLISECOND_NANOS);
+        assertThat(movement.getGrantCount()).isEqualTo(2);
+        assertThat(movement.getMovedShardCount()).isEqualTo(1);
+        assertThat(movement.getUnownedTimes().getPercentileMillis(100)).isCloseTo(4, within(0.02));
+        assertThat(movement.getUnownedTimesInFailover().getPercentileMillis(100))
+                .isCloseTo(300, within(0.5));
+    }
+
+    private static Operation createGrant(String client, String election, long startMillis, long endMillis) {
+        long endNanos = endMillis * MILLISECOND_NANOS;
+        return Operation.invoke(
+                        client, "ns", 0, Call.lead(election, startMillis), endNanos, startMillis * MILLISECOND_NANOS)
+                .complete(Outcome.OK, Result.NONE, endNanos);
+    }
+
     private WindowStatistics measureWindow() throws IOException {
         return WindowStatistics.measure(
                 CompactHistory.openDirectory(directory),
