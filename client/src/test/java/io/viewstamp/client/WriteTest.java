@@ -98,6 +98,7 @@ class WriteTest extends ScriptedTest {
         assertThat(getError(uncertain)).isInstanceOf(OutcomeUnknownException.class);
 
         CompletableFuture<Long> next = namespace.putAsync("next", "value");
+        loop.advanceMillis(10);
         Exchange unregistration = b.takeCommand(Command.BodyCase.UNREGISTER_CLIENT);
         assertThat(unregistration.request().getWrite().getClientId()).isEqualTo(oldClientId);
         assertThat(unregistration.request().getWrite().getLowestPendingNumber()).isEqualTo(2);
@@ -114,6 +115,7 @@ class WriteTest extends ScriptedTest {
     void evictionOfFirstAttemptsIsInvisible() {
         List<CompletableFuture<Long>> futures = startPuts(2);
         a.takeWrites().get(0).reject(FailureCode.CLIENT_EVICTED);
+        loop.advanceMillis(10);
         a.takeCommand(Command.BodyCase.UNREGISTER_CLIENT).reject(FailureCode.CLIENT_EVICTED);
         loop.advanceMillis(20);
         a.takeWrites().get(0).respondWithRevision(5);

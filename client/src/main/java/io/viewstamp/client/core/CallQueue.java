@@ -90,17 +90,20 @@ final class CallQueue {
         call.queue = null;
     }
 
-    /** Returns the next call that flow control permits, or null. Requests a wake-up for the end of a pause. */
+    /** Returns the next call that flow control permits, or null.  */
     @Nullable
     Call peekSendable(ClientCore core, long nowNanos) {
-        if (nextUnsent == null || inFlightCount + 1 > window.getSize(nowNanos)) {
-            return null;
-        }
+        return nextUnsent == null || inFlightCount + 1 > window.getSize(nowNanos) || isPaused(core, nowNanos)
+                ? null
+                : nextUnsent;
+    }
+
+    /** Also requests a wake-up for the end of the pause. */
+    boolean isPaused(ClientCore core, long nowNanos) {
         if (nowNanos < pausedUntilNanos) {
             core.wakeAt(pausedUntilNanos);
-            return null;
         }
-        return nextUnsent;
+        return nowNanos < pausedUntilNanos;
     }
 
     void markSent(Call call, Attempt attempt) {

@@ -207,7 +207,10 @@ public final class NamespaceChannel {
         if (core.isClosed()) {
             return;
         }
-        if (calls.writes.needsRegistration() && !registering) {
+        // An id that waited for the end of a pause could be evicted before each of its first writes.
+        if (calls.writes.needsRegistration()
+                && !registering
+                && !calls.writes.getQueue().isPaused(core, nowNanos)) {
             enqueueRegistration(nowNanos);
         }
         boolean hedging = selector.hasLateCalls(nowNanos);
