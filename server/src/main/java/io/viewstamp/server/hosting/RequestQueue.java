@@ -16,7 +16,10 @@ final class RequestQueue {
     /** A smaller quantum costs a busy group much of its throughput; see journal/overload.md. */
     private static final int QUANTUM_WEIGHT = 512;
 
-    static final int TURN_WEIGHT = 4;
+    /** Shorter turns spread a quantum's responses over more connections, each of which costs a system call. */
+    static final int TURN_WEIGHT = 128;
+
+    static final int FREE_WEIGHT = 4;
 
     private final Loop loop;
     private final Predicate<OpenRequest> dispatcher;
@@ -41,11 +44,11 @@ final class RequestQueue {
     void add(OpenRequest request) {
         renewQuantum();
         long nowNanos = loop.getNanoTime();
-        boolean free = request.caller.countArrival(request.weight, iterationNumber) <= TURN_WEIGHT;
+        boolean free = request.caller.countArrival(request.weight, iterationNumber) <= FREE_WEIGHT;
         remainingWeight += free ? request.weight : 0;
         ArrayDeque<OpenRequest> backlog = backlogs.isEmpty() ? null : backlogs.get(request.caller);
         if (backlog == null
-                && (backlogs.isEmpty() ? remainingWeight > 0 : free && !blocked)
+                && (backlogs.isEmpty() ? free || remainingWeight > 0 : free && !blocked)
                 && tryDispatch(request, nowNanos)) {
             return;
         }
