@@ -17,6 +17,7 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.StatusRequest;
@@ -99,6 +100,11 @@ final class Keyspace {
 
     CompletableFuture<Response> read(Request.Builder request) {
         return namespace.getRaw().call(request.build());
+    }
+
+    /** Renews no session. That needs a quorum as a read does, but does not wait for a long write. */
+    CompletableFuture<Response> confirmPrimary() {
+        return read(Request.newBuilder().setRenewSessions(RenewSessionsRequest.getDefaultInstance()));
     }
 
     CompletableFuture<CommandResult> execute(Command.Builder command) {

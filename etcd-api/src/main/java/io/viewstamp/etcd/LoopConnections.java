@@ -2,7 +2,7 @@ package io.viewstamp.etcd;
 
 import io.netty.channel.EventLoop;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Response;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -85,11 +85,11 @@ final class LoopConnections {
 
     /** Without this read, one per namespace, an idle stream on an isolated node would stay silent. */
     private void endStreamsWithoutLeader() {
-        Map<Keyspace, CompletableFuture<NamespaceInfo>> reads = new HashMap<>();
+        Map<Keyspace, CompletableFuture<Response>> reads = new HashMap<>();
         for (CallListener<?, ?> listener : listCalls()) {
             Keyspace keyspace = listener.keyspace;
             if (keyspace != null && listener.call.requiresLeader()) {
-                Futures.onCompletion(reads.computeIfAbsent(keyspace, Keyspace::fetchInfo), _ -> {}, error -> {
+                Futures.onCompletion(reads.computeIfAbsent(keyspace, Keyspace::confirmPrimary), _ -> {}, error -> {
                     if (Futures.hasCode(error, FailureCode.UNAVAILABLE)) {
                         listener.failCall(error);
                     }
