@@ -7,6 +7,7 @@ import io.viewstamp.cli.admin.NamespaceCommands;
 import io.viewstamp.cli.admin.NodeCommands;
 import io.viewstamp.cli.admin.RestoreCommand;
 import io.viewstamp.cli.admin.StatusCommand;
+import io.viewstamp.cli.admin.TopCommand;
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Parsers;
@@ -46,6 +47,7 @@ public final class Main {
             ServerCommand.class,
             InitCommand.class,
             StatusCommand.class,
+            TopCommand.class,
             NamespaceCommands.class,
             NodeCommands.class,
             BalancerCommands.class,

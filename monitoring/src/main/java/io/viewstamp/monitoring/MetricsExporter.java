@@ -25,7 +25,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a scrape with the node's counters, the gauges of its health, and the JVM's metrics. */
 final class MetricsExporter {
+    private static final int MAX_NAMESPACE_SERIES_COUNT = 5;
     private static final List<String> NODE_STATES = List.of("alive", "suspect", "dead", "draining", "removed");
 
     private final EventMetrics events;
@@ -74,6 +77,7 @@ final class MetricsExporter {
             snapshots.add(createResourceGauge(
                     "viewstamp_resource_limit", "Limit of a budget of this node.", health, ResourceUsage::getLimit));
             snapshots.addAll(createReplicaGauges(health.replicas()));
+            snapshots.add(createRequestRateGauge(health.requestRates()));
             snapshots.addAll(createShardGauges(health.replicas()));
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -140,6 +144,21 @@ final class MetricsExporter {
                                 .mapToDouble(info -> (double) info.getStoredBytes() / info.getQuotaBytes())
                                 .max()
                                 .orElse(0)));
+    }
+
+    private static GaugeSnapshot createRequestRateGauge(Map<String, Long> requestRates) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("viewstamp_namespace_requests_per_second")
+                .help("Request rate of the busiest namespaces whose primary is on this node.");
+        requestRates.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .limit(MAX_NAMESPACE_SERIES_COUNT)
+                .forEach(entry -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(Labels.of("name", entry.getKey()))
+                        .value(entry.getValue().doubleValue())
+                        .build()));
+        return gauge.build();
     }
 
     private static GaugeSnapshot createResourceGauge(

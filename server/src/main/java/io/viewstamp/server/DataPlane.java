@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -67,6 +68,9 @@ public interface DataPlane {
 
     /** Returns the accounts of this node's memory and disk, and the reports of other nodes. */
     MemoryLedger getLedger();
+
+    /** Returns the client connections with the highest recent request rates, the busiest first. */
+    List<ClientRate> getBusiestClients();
 
     /** Sets the route for redirects; a local replica's later epoch or view overrides it. */
     void setRoute(Route route);

@@ -3,6 +3,7 @@ package io.viewstamp.server;
 import io.viewstamp.protocol.ResourceUsage;
 import io.viewstamp.server.DataPlane.HostedReplica;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One node's own condition, and what it knows about the cluster.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param notServingGroupCount groups without a serving primary, of those that this node is a member of
  * @param degradedGroupCount groups of the whole cluster with an unreachable member
  * @param noMajorityGroupCount groups of the whole cluster without a reachable majority
+ * @param requestRates requests per second of each namespace whose primary is on this node
  */
 public record NodeHealth(
         List<String> readinessProblems,
@@ -20,7 +22,8 @@ public record NodeHealth(
         int notServingGroupCount,
         int degradedGroupCount,
         int noMajorityGroupCount,
-        List<ResourceUsage> resources) {
+        List<ResourceUsage> resources,
+        Map<String, Long> requestRates) {
 
     public boolean isReady() {
         return readinessProblems.isEmpty();

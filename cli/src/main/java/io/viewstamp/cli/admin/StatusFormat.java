@@ -134,7 +134,7 @@ final class StatusFormat {
         }
     }
 
-    private static void putGroup(ObjectNode object, NamespaceStatus group) {
+    static void putGroup(ObjectNode object, NamespaceStatus group) {
         object.put("name", group.getName())
                 .put("group_id", Long.toUnsignedString(group.getGroupId()))
                 .put("epoch", group.getEpoch())
@@ -142,6 +142,7 @@ final class StatusFormat {
                 .put("primary", emptyToNull(group.getPrimary()))
                 .put("serving", group.getServing())
                 .put("stored_bytes", group.getStoredBytes())
+                .put("requests_per_second", group.getRequestsPerSecond())
                 .put("repair_blocked_by", emptyToNull(group.getRepairBlockedBy()))
                 .put("waiting_for", emptyToNull(group.getWaitingFor()))
                 .put("remedy", emptyToNull(group.getRemedy()));

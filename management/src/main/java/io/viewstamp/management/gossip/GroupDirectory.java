@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The descriptors and primary hints, indexed by id and name, and the node loads that follow from them. */
 public final class GroupDirectory {
     private static final long MIN_SIZE_CHANGE_BYTES = 1 << 20;
-    private static final long MIN_RATE_CHANGE = 10;
+    private static final long MIN_RATE_CHANGE = 2;
 
     private final String ownName;
     private final EntryStore store;

@@ -58,6 +58,9 @@ final class ClusterSurvey {
             SurveyReply.Builder reply = SurveyReply.newBuilder()
                     .addAllResources(context.dataPlane().getLedger().describeResources());
             Set<Long> groupIds = new HashSet<>(request.getGroupIdsList());
+            if (groupIds.isEmpty()) {
+                reply.addAllBusiestClients(context.dataPlane().getBusiestClients());
+            }
             for (HostedReplica replica : replicas) {
                 if (groupIds.isEmpty() || groupIds.contains(replica.groupId())) {
                     reply.addReplicas(describeReplica(replica));

@@ -59,6 +59,7 @@ final class GroupHealth {
                 .setName(Descriptors.getDisplayName(descriptor))
                 .setGroupId(descriptor.groupId())
                 .setEpoch(epoch)
+                .setRequestsPerSecond(context.manager().getRequestRate(descriptor.groupId()))
                 .setStoredBytes(context.manager().getStoredBytes(descriptor.groupId()));
         ReplicaState primary = null;
         for (String node : members) {

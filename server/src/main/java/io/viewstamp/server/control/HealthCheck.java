@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +82,19 @@ final class HealthCheck {
                 notServingCount,
                 degradedCount,
                 noMajorityCount,
-                context.dataPlane().getLedger().describeResources());
+                context.dataPlane().getLedger().describeResources(),
+                collectRequestRates(replicas));
+    }
+
+    private Map<String, Long> collectRequestRates(List<HostedReplica> replicas) {
+        Map<String, Long> requestRates = new TreeMap<>();
+        for (HostedReplica replica : replicas) {
+            GroupDescriptor group = manager.findDescriptor(replica.groupId());
+            if (replica.report().serving() && group != null && !group.isCatalog()) {
+                requestRates.put(group.namespace(), manager.getRequestRate(group.groupId()));
+            }
+        }
+        return requestRates;
     }
 
     private @Nullable String findProblem(@Nullable ReplicaState local, @Nullable ReplicaState primary) {

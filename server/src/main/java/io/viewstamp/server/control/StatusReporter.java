@@ -97,15 +97,15 @@ final class StatusReporter {
     }
 
     private NodeStatus.Builder describeNode(Member member, ClusterSurvey survey) {
+        SurveyReply reply = survey.getReplies().getOrDefault(member.name(), SurveyReply.getDefaultInstance());
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setName(member.name())
                 .setAddress(member.address())
                 .setZone(member.zone())
                 .addAllEtcdAddresses(member.serviceAddresses())
                 .setState(describeState(member))
-                .addAllResources(survey.getReplies()
-                        .getOrDefault(member.name(), SurveyReply.getDefaultInstance())
-                        .getResourcesList())
+                .addAllResources(reply.getResourcesList())
+                .addAllBusiestClients(reply.getBusiestClientsList())
                 .setReplicaCount(member.replicaCount())
                 .setPrimaryCount(member.primaryCount());
         for (ReplicaState replica : survey.getRunningReplicas(member.name())) {

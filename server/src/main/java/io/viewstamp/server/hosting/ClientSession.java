@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
@@ -17,6 +18,7 @@ import io.viewstamp.server.transport.Loop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,8 @@ final class ClientSession implements ChannelListener {
     private final FramedChannel channel;
     private final boolean clusterIdReported;
     private final int featureLevel;
+    private final String principalName;
+    private final String remoteAddress;
     private final RequestAccess access;
     private final Loop loop;
     private final HostingContext context;
@@ -53,6 +57,7 @@ final class ClientSession implements ChannelListener {
 
     private final List<Runnable> withheldCredits = new ArrayList<>(0);
 
+    private final AtomicLong requestCount = new AtomicLong();
     private int controlWeight;
 
     /** The connection has carried more than pings and look-ups. */
@@ -69,6 +74,8 @@ final class ClientSession implements ChannelListener {
         this.channel = channel;
         this.clusterIdReported = reportedClusterId != 0;
         this.featureLevel = featureLevel;
+        this.principalName = principal.name();
+        this.remoteAddress = channel.getConnection().getRemoteAddress();
         this.access = new RequestAccess(principal);
         this.loop = channel.getLoop();
         this.context = context;
@@ -97,6 +104,7 @@ final class ClientSession implements ChannelListener {
             return;
         }
         context.observer().onRequestReceived(loop.getIndex(), request, length);
+        requestCount.incrementAndGet();
         updateEvictability(request);
         int weight = RequestLimit.getWeight(length);
         switch (request.getBodyCase()) {
@@ -257,6 +265,19 @@ final class ClientSession implements ChannelListener {
             }
             controlLoop.post(loop, () -> channel.abort(e.toString()));
         }
+    }
+
+    /** Returns the number of requests since the previous call. Callable from any thread. */
+    long pollRequestCount() {
+        return requestCount.getAndSet(0);
+    }
+
+    ClientRate describeRate(long requestsPerSecond) {
+        return ClientRate.newBuilder()
+                .setName(principalName)
+                .setAddress(remoteAddress)
+                .setRequestsPerSecond(requestsPerSecond)
+                .build();
     }
 
     /** Control loop. A client that does not read misses the notice, which keeps the backlog bounded. */

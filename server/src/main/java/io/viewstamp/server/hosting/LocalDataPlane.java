@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -35,16 +36,22 @@ final class LocalDataPlane implements DataPlane {
     private final Loop controlLoop;
     private final List<ReplicaLoop> replicaLoops;
     private final DurabilityQueue durability;
+    private final ClientRates clientRates;
     private final Set<String> unreachableNodes = new HashSet<>();
 
     LocalDataPlane(
-            HostingContext context, NodeRuntime runtime, List<ReplicaLoop> replicaLoops, DurabilityQueue durability) {
+            HostingContext context,
+            NodeRuntime runtime,
+            List<ReplicaLoop> replicaLoops,
+            DurabilityQueue durability,
+            ClientRates clientRates) {
         this.context = context;
         this.runtime = runtime;
         this.transport = context.transport();
         this.controlLoop = transport.getControlLoop();
         this.replicaLoops = replicaLoops;
         this.durability = durability;
+        this.clientRates = clientRates;
     }
 
     @Override
@@ -131,6 +138,11 @@ final class LocalDataPlane implements DataPlane {
     @Override
     public long getLoopStallNanos() {
         return replicaLoops.stream().mapToLong(ReplicaLoop::getStallNanos).max().orElseThrow();
+    }
+
+    @Override
+    public List<ClientRate> getBusiestClients() {
+        return clientRates.getBusiestClients();
     }
 
     @Override

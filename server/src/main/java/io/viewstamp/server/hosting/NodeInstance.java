@@ -45,6 +45,7 @@ public final class NodeInstance {
     private final HostingContext context;
     private final List<ReplicaLoop> replicaLoops = new ArrayList<>();
     private final DurabilityQueue controlDurability;
+    private final ClientRates clientRates;
     private final LocalDataPlane dataPlane;
     private final List<Consumer<ControlPlane>> callsBeforeStart = new ArrayList<>();
     private @Nullable ControlPlane controlPlane;
@@ -95,7 +96,8 @@ public final class NodeInstance {
             replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes));
         }
         controlDurability = new DurabilityQueue(transport.getControlLoop());
-        dataPlane = new LocalDataPlane(context, runtime, replicaLoops, controlDurability);
+        clientRates = new ClientRates(transport.getControlLoop(), context.routes()::listClients);
+        dataPlane = new LocalDataPlane(context, runtime, replicaLoops, controlDurability, clientRates);
     }
 
     private ControlPlane getControlPlane() {
@@ -132,6 +134,7 @@ public final class NodeInstance {
                     controlPlane.start(nodeRecords, replicas);
                     callsBeforeStart.forEach(this::callControlPlane);
                     callsBeforeStart.clear();
+                    clientRates.startWindow();
                     listen();
                 }));
     }

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -112,6 +113,7 @@ final class RequestAccess {
                     .filter(namespace -> principal.hasRight(namespace.getName(), Right.READ))
                     .toList();
             status.clearNamespaces().addAllNamespaces(namespaces);
+            status.getNodesBuilderList().forEach(NodeStatus.Builder::clearBusiestClients);
         }
     }
 

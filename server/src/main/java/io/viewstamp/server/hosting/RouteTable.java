@@ -6,6 +6,7 @@ import io.viewstamp.protocol.RouteMember;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.transport.Transport;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,10 @@ final class RouteTable {
 
     synchronized void addClient(ClientSession client) {
         clients.add(client);
+    }
+
+    synchronized List<ClientSession> listClients() {
+        return List.copyOf(clients);
     }
 
     synchronized void removeClient(ClientSession client) {

@@ -2,6 +2,8 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
@@ -39,6 +41,21 @@ class PlacementTest {
                         "n4", Requests.create("other").setTimeoutMillis(3_000), FailureCode.UNAVAILABLE))
                 .contains("catalog");
         cluster.runExpectingFailure("n4", Requests.transferPrimary("orders", "n3"), FailureCode.FAILED_PRECONDITION);
+    }
+
+    /** A stall of 900 ms is too short to count as a failure. */
+    @ParameterizedTest
+    @CsvSource({"0, n2", "900, n3"})
+    void failoverSkipsASuccessorWithALateLoop(long stallMillis, String expectedPrimary) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"));
+        cluster.getNode("n2").stallReplicaLoop(0, stallMillis);
+        cluster.runForMillis(2_500);
+        assertThat(cluster.getStatus("n3", "orders").getPrimary()).isEqualTo("n1");
+
+        cluster.getNode("n1").kill();
+        cluster.runForMillis(1_000);
+        assertThat(cluster.getStatus("n3", "orders").getPrimary()).isEqualTo(expectedPrimary);
     }
 
     @Test

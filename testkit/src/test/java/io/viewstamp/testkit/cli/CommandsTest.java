@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,25 @@ class CommandsTest {
     @Test
     void secondInitIsRefused() {
         cli.run("init").assertFailure(1, "already");
+    }
+
+    @Test
+    void topNamesTheBusiestNamespaceAndClient() throws IOException {
+        cli.run("top --count 0").assertFailure(2, "--count");
+        cli.run("namespace create top-traffic").getText();
+        try (ViewstampClient client =
+                ViewstampClient.builder().endpoints(cluster.getEndpoints()).build()) {
+            Polling.waitUntil("top to name the busy namespace", Duration.ofMinutes(1), () -> {
+                IntStream.range(0, 500)
+                        .forEach(_ -> client.getNamespace("top-traffic").get("key"));
+                return cli.run("top --count 1").getText().contains("top-traffic");
+            });
+            var top = cli.run("top --count 1 --json").getJson();
+            assertThat(top.at("/namespaces/0/requests_per_second").asLong()).isPositive();
+            assertThat(top.at("/clients/0/requests_per_second").asLong()).isPositive();
+            assertThat(top.at("/clients/0/address").asText()).contains("127.0.0.1");
+        }
+        cli.run("namespace delete top-traffic --yes").getText();
     }
 
     @Test

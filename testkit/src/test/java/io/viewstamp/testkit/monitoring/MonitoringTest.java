@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The HTTP listeners of a secured cluster of real processes. */
 @Timeout(120)
 class MonitoringTest {
+    private static final String RATE_METRIC = "viewstamp_namespace_requests_per_second";
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     @TempDir
@@ -109,6 +110,7 @@ class MonitoringTest {
         assertThat(namespace.getShardSetAsync("")).failsWithin(TIMEOUT);
 
         Map<String, Double> after = scrapeSeries(primary);
+        List.of(before, after).forEach(values -> values.keySet().removeIf(series -> series.startsWith(RATE_METRIC)));
         assertThat(after.keySet()).isEqualTo(before.keySet());
         Map.of(
                         "viewstamp_requests_total{kind=\"write\"}", 20,
@@ -119,6 +121,18 @@ class MonitoringTest {
                 .forEach((series, increase) -> assertThat(after.get(series) - before.get(series))
                         .as(series)
                         .isGreaterThanOrEqualTo(increase));
+    }
+
+    @Test
+    void exportsTheRateOfABusyNamespace() {
+        Namespace namespace = cluster.getClient().getNamespace("default");
+        Polling.waitUntil(RATE_METRIC, TIMEOUT, () -> {
+            for (int index = 0; index < 50; index++) {
+                namespace.get("key");
+            }
+            return scrapeSeries(cluster.findPrimary("default")).getOrDefault(RATE_METRIC + "{name=\"default\"}", 0.0)
+                    > 0;
+        });
     }
 
     @Test
