@@ -3,7 +3,7 @@
 **Problem.** The balancer evened out primary counts as fast as it could, 10 s after a node's arrival. The node was then still loading
 replicas and compiling, and the p99 of all operations rose to 1-7 s. It also moved primaries onto a slow disk, and SIGTERM gave
 primaries to the member with the fewest, which in a rolling restart is the one that has just started. Equal counts left the busiest
-node with up to 1.9 times the mean request rate.
+node with up to 2.2 times the mean request rate.
 
 ## Impaired nodes
 
@@ -31,12 +31,19 @@ which is the mean rate or that of the hottest group:
 | Nodes, groups | Counts only | With rates | Transfers in the first 2 minutes | In the next 2 |
 |---|---|---|---|---|
 | 3, 60 | 1.54 | 1.27 | 9 | 0 |
-| 6, 300 | 1.44 | 1.21 | 43 | 0 |
-| 6, 300, another seed | 1.89 | 1.19 | 51 | 0 |
-| 18, 90 | 1.14 | 1.10 | 18 | 0 |
+| 6, 300 | 1.44 | 1.21 | 47 | 0 |
+| 6, 300, another seed | 1.89 | 1.20 | 49 | 0 |
+| 18, 90 | 1.14 | 1.10 | 19 | 0 |
+| 6, 300, 8 further seeds | 1.37-2.18 | 1.18-1.23 | 36-52 | 0 |
+| 18, 90, 8 further seeds | 1.07-1.24 | 1.05-1.23 | 18-30 | 0 |
+| 60, 300 | 1.03 | 1.01 | 36 | 0 |
+
+With five primaries per node the hottest group dominates, and the gain is small; one seed went from 1.16 to 1.23.
 
 **What failed.**
-- With a single threshold of 1.2 times the mean, noise started three more transfers after 105 stable seconds. A node now starts at 1.25 and stops at 1.1.
+- With a single threshold of 1.2 times the mean, noise started three more transfers after 105 stable seconds.
+  Starting at 1.25 and stopping at 1.1 passed only by chance, since the busiest node never gets below 1.1. The search now ends after 30 s
+  without a transfer, until a node's count or impairment changes, or its rate by a quarter.
 - I expected every case to end below 1.25. The first row stops earlier: it has no group idle enough for an exchange.
 - A search that found nothing slept for 30 s or until gossip changed, and so missed the end of an impairment.
 

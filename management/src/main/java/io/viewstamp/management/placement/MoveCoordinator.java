@@ -103,7 +103,7 @@ public final class MoveCoordinator {
         transferBackoffs = new Backoffs(host);
         repairPlanner = new RepairPlanner(cluster, selector, replicaBackoffs, this::countPrimaries);
         balancePlanner = new BalancePlanner(cluster, selector, replicaBackoffs);
-        transferPlanner = new TransferPlanner(cluster, transferBackoffs);
+        transferPlanner = new TransferPlanner(host, cluster, transferBackoffs);
         lastGroupSetChangeNanos = host.getNanoTime();
         lastActivityNanos = lastGroupSetChangeNanos - BALANCE_DELAY_NANOS;
         nextBalanceSearchNanos = lastGroupSetChangeNanos;

@@ -1,16 +1,14 @@
 package io.viewstamp.management.placement;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.placement.Step.Claim;
 import io.viewstamp.management.placement.Step.Reason;
-import io.viewstamp.management.wire.MemberEntry;
 import io.viewstamp.management.wire.PermitKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +20,7 @@ final class TransferPlanner {
     /** In requests per second. Below it, a node gains nothing from a transfer. */
     private static final long MIN_SOURCE_RATE = 1000;
 
-    /** A node starts to give away groups at this multiple of the mean rate. */
-    private static final double START_RATIO = 1.25;
-
-    /** It stops at this lower multiple, so that noise does not make it start again. */
-    private static final double STOP_RATIO = 1.1;
+    private static final double MIN_SOURCE_RATE_TO_MEAN = 1.15;
 
     /** The destination stays below this share of the source's rate, so that noise does not reverse a transfer. */
     private static final double MAX_DESTINATION_SHARE = 0.85;
@@ -41,11 +35,12 @@ final class TransferPlanner {
 
     private final ClusterView cluster;
     private final Backoffs backoffs;
-    private Set<String> busyNodes = Set.of();
+    private final ConvergenceDetector convergence;
 
-    TransferPlanner(ClusterView cluster, Backoffs backoffs) {
+    TransferPlanner(ManagerHost host, ClusterView cluster, Backoffs backoffs) {
         this.cluster = cluster;
         this.backoffs = backoffs;
+        convergence = new ConvergenceDetector(host, cluster);
     }
 
     /** Returns the next transfer among {@code groups}, all of whose members are healthy. */
@@ -59,9 +54,13 @@ final class TransferPlanner {
                                 group.descriptor(), cluster.directory().getRequestRate(group.getGroupId()), node)))
                 .toList();
         Distribution counts = Distribution.measureNodes(cluster, this::getPrimaryCount);
-        return planForCounts(transfers, counts)
-                .or(() -> planForRates(transfers, counts))
-                .orElse(null);
+        Optional<Step> step = planForCounts(transfers, counts);
+        double meanRate = Distribution.measureNodes(cluster, this::getNodeRate).mean();
+        if (step.isEmpty() && convergence.checkSearchNeeded(meanRate)) {
+            step = planForRates(transfers, counts, meanRate);
+            convergence.recordSearch(step.isPresent());
+        }
+        return step.orElse(null);
     }
 
     /** Gives the least busy group to the backup with the fewest primaries, if it has at least two fewer. */
@@ -77,21 +76,20 @@ final class TransferPlanner {
                 .map(transfer -> createStep(transfer, countLimit));
     }
 
-    private Optional<Step> planForRates(List<Transfer> transfers, Distribution counts) {
+    private Optional<Step> planForRates(List<Transfer> transfers, Distribution counts, double meanRate) {
         String ownName = cluster.getOwnName();
         long ownRate = getNodeRate(ownName);
-        updateBusyNodes();
         List<Transfer> allowed = transfers.stream()
                 .filter(transfer -> cluster.conditions().hasReport(transfer.destination())
                         && keepsCountsBalanced(ownName, transfer.destination(), counts))
                 .toList();
         return allowed.stream()
-                .filter(transfer -> improvesRates(transfer.groupRate(), ownName, transfer.destination()))
+                .filter(transfer -> improvesRates(transfer.groupRate(), ownName, transfer.destination(), meanRate))
                 // Half of the decrease in the sum of squared rates.
                 .max(Comparator.comparingLong(transfer ->
                         transfer.groupRate() * (ownRate - getNodeRate(transfer.destination()) - transfer.groupRate())))
                 .or(() -> allowed.stream()
-                        .filter(transfer -> startsExchange(transfer, counts))
+                        .filter(transfer -> startsExchange(transfer, counts, meanRate))
                         .min(Comparator.comparingLong(Transfer::groupRate)))
                 .map(transfer -> createStep(transfer, getPrimaryCount(transfer.destination())));
     }
@@ -100,11 +98,11 @@ final class TransferPlanner {
      * Returns true if only the counts keep the destination from giving this node a busy group. The group of {@code
      * transfer} corrects the counts, and its rate is too low for the destination to return it instead.
      */
-    private boolean startsExchange(Transfer transfer, Distribution counts) {
+    private boolean startsExchange(Transfer transfer, Distribution counts, double meanRate) {
         String ownName = cluster.getOwnName();
         String peer = transfer.destination();
         long peerRate = getNodeRate(peer);
-        return busyNodes.contains(peer)
+        return isBusy(peer, meanRate)
                 && transfer.groupRate() < peerRate * MIN_GROUP_SHARE / 2
                 && !keepsCountsBalanced(peer, ownName, counts)
                 && cluster.directory().getOwnGroupIds().stream()
@@ -113,7 +111,7 @@ final class TransferPlanner {
                         .filter(group ->
                                 cluster.directory().getPrimaryHint(group).node().equals(peer))
                         .mapToLong(group -> cluster.directory().getRequestRate(group.groupId()))
-                        .anyMatch(groupRate -> improvesRates(groupRate, peer, ownName));
+                        .anyMatch(groupRate -> improvesRates(groupRate, peer, ownName, meanRate));
     }
 
     private boolean keepsCountsBalanced(String source, String destination, Distribution counts) {
@@ -124,21 +122,16 @@ final class TransferPlanner {
                 : sourceCount > destinationCount;
     }
 
-    private boolean improvesRates(long groupRate, String source, String destination) {
+    private boolean improvesRates(long groupRate, String source, String destination, double meanRate) {
         long sourceRate = getNodeRate(source);
-        return busyNodes.contains(source)
+        return isBusy(source, meanRate)
                 && groupRate >= sourceRate * MIN_GROUP_SHARE
                 && groupRate <= sourceRate * MAX_GROUP_SHARE
                 && getNodeRate(destination) + groupRate <= sourceRate * MAX_DESTINATION_SHARE;
     }
 
-    private void updateBusyNodes() {
-        double meanRate = Distribution.measureNodes(cluster, this::getNodeRate).mean();
-        busyNodes = cluster.membership().getEntries().stream()
-                .map(MemberEntry::getName)
-                .filter(node -> getNodeRate(node)
-                        >= Math.max(MIN_SOURCE_RATE, meanRate * (busyNodes.contains(node) ? STOP_RATIO : START_RATIO)))
-                .collect(Collectors.toSet());
+    private boolean isBusy(String node, double meanRate) {
+        return getNodeRate(node) >= Math.max(MIN_SOURCE_RATE, meanRate * MIN_SOURCE_RATE_TO_MEAN);
     }
 
     private static Step createStep(Transfer transfer, int countLimit) {

@@ -2,8 +2,6 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
@@ -11,6 +9,8 @@ import io.viewstamp.protocol.RouteMember;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
     @Test

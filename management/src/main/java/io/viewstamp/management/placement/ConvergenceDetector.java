@@ -1,0 +1,71 @@
+package io.viewstamp.management.placement;
+
+import io.viewstamp.management.ManagerHost;
+import io.viewstamp.management.wire.MemberEntry;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Ends the balancing of request rates until the load really changes. Some transfer is always just short of a threshold,
+ * so noise would otherwise start one every few minutes.
+ */
+final class ConvergenceDetector {
+    private static final long CONVERGENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Relative to a node's earlier rate, or to the mean rate if that is higher. */
+    private static final double MAX_RATE_NOISE = 0.25;
+
+    private record NodeState(int primaryCount, long requestRate, boolean impaired) {}
+
+    private final ManagerHost host;
+    private final ClusterView cluster;
+    private Map<String, NodeState> referenceStates = Map.of();
+    private long referenceNanos;
+    private boolean converged;
+
+    ConvergenceDetector(ManagerHost host, ClusterView cluster) {
+        this.host = host;
+        this.cluster = cluster;
+    }
+
+    /** Returns true unless balancing has converged and no node has changed since. */
+    boolean checkSearchNeeded(double meanRate) {
+        if (cluster.membership().getEntries().stream().anyMatch(entry -> hasChanged(entry.getName(), meanRate))) {
+            resetReference();
+        }
+        return !converged;
+    }
+
+    void recordSearch(boolean transferFound) {
+        if (transferFound) {
+            resetReference();
+        } else {
+            converged = host.getNanoTime() - referenceNanos >= CONVERGENCE_NANOS;
+        }
+    }
+
+    private void resetReference() {
+        referenceStates = cluster.membership().getEntries().stream()
+                .collect(Collectors.toMap(MemberEntry::getName, entry -> getState(entry.getName())));
+        referenceNanos = host.getNanoTime();
+        converged = false;
+    }
+
+    private boolean hasChanged(String node, double meanRate) {
+        NodeState reference = referenceStates.get(node);
+        NodeState state = getState(node);
+        return reference == null
+                || state.primaryCount() != reference.primaryCount()
+                || state.impaired() != reference.impaired()
+                || Math.abs(state.requestRate() - reference.requestRate())
+                        > MAX_RATE_NOISE * Math.max((double) reference.requestRate(), meanRate);
+    }
+
+    private NodeState getState(String node) {
+        return new NodeState(
+                cluster.getLoad(node).getPrimaryCount(),
+                cluster.getLoad(node).getRequestRate(),
+                cluster.conditions().isImpaired(node));
+    }
+}
