@@ -35,9 +35,9 @@ class RequestQueueTest {
     @Test
     void backlogIsDispatchedInOrderAtOneQuantumPerIteration() {
         addRequests(first, 1500, 1, 0);
-        assertThat(dispatched).hasSize(RequestQueue.TURN_WEIGHT + QUANTUM_WEIGHT);
+        assertThat(dispatched).hasSize(RequestQueue.FREE_WEIGHT + QUANTUM_WEIGHT);
         loop.startNextIteration();
-        assertThat(dispatched).hasSize(RequestQueue.TURN_WEIGHT + 2 * QUANTUM_WEIGHT);
+        assertThat(dispatched).hasSize(RequestQueue.FREE_WEIGHT + 2 * QUANTUM_WEIGHT);
         loop.startNextIteration();
         assertThat(dispatched.stream().map(open -> open.request.getId()))
                 .hasSize(1500)
@@ -49,8 +49,8 @@ class RequestQueueTest {
     @Test
     void callerWithFewRequestsPassesTheBacklogOfAnother() {
         addRequests(first, 5000, 1, 0);
-        addRequests(second, RequestQueue.TURN_WEIGHT + 1, 1, 0);
-        assertThat(sumDispatchedWeight(second)).isEqualTo(RequestQueue.TURN_WEIGHT);
+        addRequests(second, RequestQueue.FREE_WEIGHT + 1, 1, 0);
+        assertThat(sumDispatchedWeight(second)).isEqualTo(RequestQueue.FREE_WEIGHT);
     }
 
     @Test
