@@ -47,6 +47,9 @@ With five primaries per node the hottest group dominates, and the gain is small;
 - I expected every case to end below 1.25. The first row stops earlier: it has no group idle enough for an exchange.
 - A search that found nothing slept for 30 s or until gossip changed, and so missed the end of an impairment.
 
+**Limit.** An exchange needs a group with under 0.5% of the busy node's rate, since that node could otherwise return the same group.
+Three real nodes with 11 busy namespaces had none on a node that could spare one, and stayed at 2.0 times the mean after a restart.
+
 ## Successors
 
 Clients hold a standby connection to the member after the primary, so a choice by rate at the failure would cost handshakes.
