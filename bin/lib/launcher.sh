@@ -99,9 +99,10 @@ build_modules() {
   remove_unused_builds
 }
 
-# Sets build_directory to a current build of the modules in the arguments.
+# Sets build_directory to a current build of the modules in the arguments, and waited_for_build if there was none.
 require_modules() {
   local hash
+  waited_for_build=
   require_jdk
   if [[ $build_root == "$root/lib" ]]; then
     build_directory=$build_root
@@ -114,6 +115,7 @@ require_modules() {
   build_directory=$build_root/${hash:0:12}
   lock_build_directory && is_built "$@" && return 0
 
+  waited_for_build=1
   lock_build_root
   build_modules "$@" >&2 </dev/null
   lock_build_directory

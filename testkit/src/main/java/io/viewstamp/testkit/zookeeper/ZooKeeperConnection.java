@@ -50,7 +50,7 @@ final class ZooKeeperConnection extends ZooKeeper {
         try {
             String status = FourLetterWordMain.send4LetterWord(
                     server.host(), server.port(), "srvr", false, ROLE_TIMEOUT_MILLIS);
-            if (status.contains("Mode: follower")) {
+            if (status.contains("Mode: follower") || status.contains("Mode: standalone")) {
                 return PeerCluster.Role.FOLLOWER;
             }
             return status.contains("Mode: leader") ? PeerCluster.Role.LEADER : PeerCluster.Role.NOT_SERVING;
