@@ -4,14 +4,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -25,9 +29,17 @@ import org.jspecify.annotations.Nullable;
  * <p>In arrival order, a backlog longer than the handshake timeout lets every handshake start and none finish, and the
  * retries sustain that backlog. So started handshakes come first, a long backlog is served from its newest end, and the
  * tasks of closed channels are dropped. An open channel has at most one task. See journal/security.md.
+ *
+ * <p>BoringSSL does its cryptography on the event loop, after a task. So only a few tasks may be ahead of the loops,
+ * which bounds the delay of an iteration and keeps the backlog here. See journal/boringssl.md.
  */
 final class HandshakeScheduler {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
+
+    private static final int THREAD_COUNT = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+
+    /** A task is active from its start until its event loop has continued the handshake and polled its sockets again. */
+    static final int MAX_ACTIVE_TASK_COUNT = Math.max(32, 8 * THREAD_COUNT);
 
     /** Far below the 10 s after which a node closes an unauthenticated connection. */
     private static final long MAX_IN_ORDER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -44,6 +56,7 @@ final class HandshakeScheduler {
     private final TreeMap<Long, Task> firstTasks = new TreeMap<>();
     private final TreeMap<Long, Task> priorityTasks = new TreeMap<>();
 
+    private final Set<Long> activeSequences = new HashSet<>();
     private long lastSequence;
 
     /** Uses daemon threads, which end when idle. */
@@ -58,13 +71,12 @@ final class HandshakeScheduler {
 
     /** Each submission runs all tasks, so one that finds the pool's queue full is redundant. */
     private static Executor createThreadPool(String threadName) {
-        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
+                THREAD_COUNT,
+                THREAD_COUNT,
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(threadCount),
+                new ArrayBlockingQueue<>(THREAD_COUNT),
                 new DefaultThreadFactory(threadName, true),
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);
@@ -74,7 +86,7 @@ final class HandshakeScheduler {
     /** Appends a TLS handler to {@code channel}. With {@code prioritized}, its handshake counts as started at once. */
     @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports the outcome.
     SslHandler addTlsHandler(Channel channel, SslContext tlsContext, boolean prioritized) {
-        ChannelExecutor executor = new ChannelExecutor(prioritized);
+        ChannelExecutor executor = new ChannelExecutor(prioritized, action -> runInNextIteration(channel.eventLoop(), action));
         SslHandler handler = new SslHandler(tlsContext.newEngine(channel.alloc()), executor) {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
@@ -98,8 +110,8 @@ final class HandshakeScheduler {
 
             @Override
             public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
-                // The superclass would keep the channel open until the task has run.
-                if (executor.cancelTask()) {
+                // The superclass would keep the channel open until the handshake can send a closing alert.
+                if (!handshakeFuture().isDone()) {
                     context.close(promise);
                 } else {
                     super.close(context, promise);
@@ -113,6 +125,12 @@ final class HandshakeScheduler {
         return handler;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // A loop that cancels the action has closed its channels.
+    private static void runInNextIteration(EventLoop loop, Runnable action) {
+        // Scheduled from another thread, the action would run in the loop's current batch of tasks.
+        loop.execute(() -> loop.schedule(action, 0, TimeUnit.NANOSECONDS));
+    }
+
     private void runTasks() {
         for (Task task = pollTask(); task != null; task = pollTask()) {
             task.action().run();
@@ -120,37 +138,66 @@ final class HandshakeScheduler {
     }
 
     private synchronized @Nullable Task pollTask() {
+        if (activeSequences.size() >= MAX_ACTIVE_TASK_COUNT) {
+            return null;
+        }
         Map.Entry<Long, Task> entry = priorityTasks.pollFirstEntry();
         if (entry == null && !firstTasks.isEmpty()) {
             long waitNanos =
                     nanoClock.getAsLong() - firstTasks.firstEntry().getValue().queuedNanos();
             entry = waitNanos > MAX_IN_ORDER_WAIT_NANOS ? firstTasks.pollLastEntry() : firstTasks.pollFirstEntry();
         }
-        return entry == null ? null : entry.getValue();
+        if (entry == null) {
+            return null;
+        }
+        activeSequences.add(entry.getKey());
+        return entry.getValue();
+    }
+
+    private synchronized void finishTask(long sequence) {
+        if (activeSequences.remove(sequence) && !(firstTasks.isEmpty() && priorityTasks.isEmpty())) {
+            threads.execute(this::runTasks);
+        }
     }
 
     /** Queues the delegated tasks of one channel's TLS engine. Used on that channel's event loop. */
     final class ChannelExecutor implements Executor {
+        private final Executor nextIteration;
         private boolean prioritized;
         private long sequence;
 
-        ChannelExecutor(boolean prioritized) {
+        /** {@code nextIteration} runs an action on the event loop, after the loop has polled its sockets. */
+        ChannelExecutor(boolean prioritized, Executor nextIteration) {
+            this.nextIteration = nextIteration;
             this.prioritized = prioritized;
         }
 
         @Override
         public void execute(Runnable action) {
             synchronized (HandshakeScheduler.this) {
-                sequence = ++lastSequence;
-                (prioritized ? priorityTasks : firstTasks).put(sequence, new Task(action, nanoClock.getAsLong()));
+                activeSequences.remove(sequence);
+                long newSequence = ++lastSequence;
+                sequence = newSequence;
+                (prioritized ? priorityTasks : firstTasks).put(sequence, new Task(() -> runTask(action, newSequence), nanoClock.getAsLong()));
             }
             prioritized = true;
             threads.execute(HandshakeScheduler.this::runTasks);
         }
 
+        private void runTask(Runnable action, long taskSequence) {
+            try {
+                action.run();
+                nextIteration.execute(() -> finishTask(taskSequence));
+            } catch (RejectedExecutionException e) {
+                // The event loop has shut down.
+                finishTask(taskSequence);
+            }
+        }
+
         /** Returns true if a task was queued. */
         boolean cancelTask() {
             synchronized (HandshakeScheduler.this) {
+                finishTask(sequence);
                 return firstTasks.remove(sequence) != null || priorityTasks.remove(sequence) != null;
             }
         }

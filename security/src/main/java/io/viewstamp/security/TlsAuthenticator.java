@@ -86,6 +86,9 @@ final class TlsAuthenticator implements Authenticator {
     /** Throws if the connection must be closed. Costs little unless the files have changed or a grant has expired. */
     synchronized void recheckGrants(Instant now) throws AuthenticationException {
         if (grantsByToken.isEmpty() && System.nanoTime() - createdNanos > TIMEOUT_NANOS) {
+            if (!handler.handshakeFuture().isSuccess()) {
+                throw new AuthenticationException("its TLS handshake timed out");
+            }
             getGrant(NO_TOKEN);
         }
         Verifier verifier = currentVerifier.get();

@@ -16,11 +16,12 @@ import org.junit.jupiter.api.Test;
 class HandshakeSchedulerTest {
     private final List<Runnable> submissions = new ArrayList<>();
     private final List<String> order = new ArrayList<>();
+    private final List<Runnable> loopTasks = new ArrayList<>();
     private long nowNanos;
     private final HandshakeScheduler scheduler = new HandshakeScheduler(submissions::add, () -> nowNanos);
 
     private HandshakeScheduler.ChannelExecutor startHandshake(String name, boolean prioritized) {
-        HandshakeScheduler.ChannelExecutor executor = scheduler.new ChannelExecutor(prioritized);
+        HandshakeScheduler.ChannelExecutor executor = scheduler.new ChannelExecutor(prioritized, loopTasks::add);
         executor.execute(() -> order.add(name));
         return executor;
     }
@@ -49,6 +50,27 @@ class HandshakeSchedulerTest {
         assertThat(order).containsExactly("newer", "older");
     }
 
+    @Test
+    void tasksWaitUntilAnEventLoopCatchesUpOrAChannelCloses() {
+        int limit = HandshakeScheduler.MAX_ACTIVE_TASK_COUNT;
+        HandshakeScheduler.ChannelExecutor first = startHandshake("first", false);
+        for (int index = 0; index < 2 * limit; index++) {
+            startHandshake("other", false);
+        }
+        submissions.get(0).run();
+        assertThat(order).hasSize(limit);
+
+        submissions.clear();
+        loopTasks.get(1).run();
+        submissions.remove(0).run();
+        assertThat(order).hasSize(limit + 1);
+
+        first.cancelTask();
+        loopTasks.get(0).run();
+        submissions.remove(0).run();
+        assertThat(order).hasSize(limit + 2);
+    }
+
     private EmbeddedChannel receiveClientHello() throws Exception {
         KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
         keyManagers.init(null, null);
@@ -66,6 +88,15 @@ class HandshakeSchedulerTest {
     @Test
     void channelClosesWithoutWaitingForItsQueuedTask() throws Exception {
         assertThat(receiveClientHello().pipeline().close().isDone()).isTrue();
+    }
+
+    @Test
+    void channelClosesWithoutWaitingForItsStartedTask() throws Exception {
+        EmbeddedChannel server = receiveClientHello();
+        submissions.get(0).run();
+
+        assertThat(server.pipeline().close().isDone()).isTrue();
+        assertThat(server.outboundMessages()).isEmpty();
     }
 
     @Test
