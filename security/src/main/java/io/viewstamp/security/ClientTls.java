@@ -3,6 +3,7 @@ package io.viewstamp.security;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -14,7 +15,9 @@ import java.util.function.Supplier;
  * thread, so they should be on a local disk. While they are invalid, the previous version stays in use.
  */
 public final class ClientTls {
-    private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeScheduler("viewstamp-client-handshake");
+    private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeScheduler("viewstamp-client-handshake", Integer.MAX_VALUE);
+    private static final int MAX_HANDSHAKES_PER_NODE = 64;
+    private static final HandshakeLimiter HANDSHAKE_LIMITER = new HandshakeLimiter(MAX_HANDSHAKES_PER_NODE);
 
     private final Supplier<SslContext> currentContext;
 
@@ -54,6 +57,7 @@ public final class ClientTls {
 
     /** Adds TLS to a new channel. Nothing is sent on it before the other end has proved to be a node. */
     public void secureChannel(Channel channel) {
-        HANDSHAKE_SCHEDULER.addTlsHandler(channel, currentContext.get(), false);
+        SslHandler handler = HANDSHAKE_SCHEDULER.addTlsHandler(channel, currentContext.get(), false);
+        channel.pipeline().addLast(HANDSHAKE_LIMITER.createHandler(handler.handshakeFuture()));
     }
 }

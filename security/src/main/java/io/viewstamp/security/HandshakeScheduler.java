@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * retries sustain that backlog. So started handshakes come first, a long backlog is served from its newest end, and the
  * tasks of closed channels are dropped. An open channel has at most one task. See journal/security.md.
  *
- * <p>BoringSSL does its cryptography on the event loop, after a task. So only a few tasks may be ahead of the loops,
+ * <p>BoringSSL does its cryptography on the event loop, after a task. So only a few tasks may be ahead of a node's loops,
  * which bounds the delay of an iteration and keeps the backlog here. See journal/boringssl.md.
  */
 final class HandshakeScheduler {
@@ -39,7 +39,7 @@ final class HandshakeScheduler {
     private static final int THREAD_COUNT = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
     /** A task is active from its start until its event loop has continued the handshake and polled its sockets again. */
-    static final int MAX_ACTIVE_TASK_COUNT = Math.max(32, 8 * THREAD_COUNT);
+    static final int NODE_MAX_ACTIVE_TASK_COUNT = Math.max(32, 8 * THREAD_COUNT);
 
     /** Far below the 10 s after which a node closes an unauthenticated connection. */
     private static final long MAX_IN_ORDER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -50,6 +50,7 @@ final class HandshakeScheduler {
     private record Task(Runnable action, long queuedNanos) {}
 
     private final Executor threads;
+    private final int maxActiveTaskCount;
     private final LongSupplier nanoClock;
 
     // By sequence number.
@@ -60,11 +61,12 @@ final class HandshakeScheduler {
     private long lastSequence;
 
     /** Uses daemon threads, which end when idle. */
-    HandshakeScheduler(String threadName) {
-        this(createThreadPool(threadName), System::nanoTime);
+    HandshakeScheduler(String threadName, int maxActiveTaskCount) {
+        this(createThreadPool(threadName), System::nanoTime, maxActiveTaskCount);
     }
 
-    HandshakeScheduler(Executor threads, LongSupplier nanoClock) {
+    HandshakeScheduler(Executor threads, LongSupplier nanoClock, int maxActiveTaskCount) {
+        this.maxActiveTaskCount = maxActiveTaskCount;
         this.threads = threads;
         this.nanoClock = nanoClock;
     }
@@ -138,7 +140,7 @@ final class HandshakeScheduler {
     }
 
     private synchronized @Nullable Task pollTask() {
-        if (activeSequences.size() >= MAX_ACTIVE_TASK_COUNT) {
+        if (activeSequences.size() >= maxActiveTaskCount) {
             return null;
         }
         Map.Entry<Long, Task> entry = priorityTasks.pollFirstEntry();

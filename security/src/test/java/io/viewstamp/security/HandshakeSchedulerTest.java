@@ -18,7 +18,7 @@ class HandshakeSchedulerTest {
     private final List<String> order = new ArrayList<>();
     private final List<Runnable> loopTasks = new ArrayList<>();
     private long nowNanos;
-    private final HandshakeScheduler scheduler = new HandshakeScheduler(submissions::add, () -> nowNanos);
+    private final HandshakeScheduler scheduler = new HandshakeScheduler(submissions::add, () -> nowNanos, HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT);
 
     private HandshakeScheduler.ChannelExecutor startHandshake(String name, boolean prioritized) {
         HandshakeScheduler.ChannelExecutor executor = scheduler.new ChannelExecutor(prioritized, loopTasks::add);
@@ -52,7 +52,7 @@ class HandshakeSchedulerTest {
 
     @Test
     void tasksWaitUntilAnEventLoopCatchesUpOrAChannelCloses() {
-        int limit = HandshakeScheduler.MAX_ACTIVE_TASK_COUNT;
+        int limit = HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT;
         HandshakeScheduler.ChannelExecutor first = startHandshake("first", false);
         for (int index = 0; index < 2 * limit; index++) {
             startHandshake("other", false);

@@ -44,7 +44,7 @@ class TlsProvidersTest {
     private static Credential foreign;
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final HandshakeScheduler scheduler = new HandshakeScheduler(tasks::add, () -> 0);
+    private final HandshakeScheduler scheduler = new HandshakeScheduler(tasks::add, () -> 0, Integer.MAX_VALUE);
 
     /** A self-signed node certificate. */
     private record Credential(PrivateKey key, List<X509Certificate> chain, ClusterTrustManager trustManager) {
