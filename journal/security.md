@@ -16,7 +16,7 @@ simulator and the plaintext hot path stay as they are.
 - **A group id is checked against its published name.** A node that has not learned the name refuses. A group under
   restore has none, so an import names its namespace and the catalog compares the two.
 - **A node applies a file once it has read it twice unchanged**, because half a CA file or access file can be valid.
-- **The JDK's TLS, with handshakes on a pool.** BoringSSL was not tried.
+- **The JDK's TLS, with handshakes on a pool.** [BoringSSL](boringssl.md) replaced it later.
 
 ## What failed
 

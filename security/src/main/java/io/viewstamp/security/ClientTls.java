@@ -15,7 +15,8 @@ import java.util.function.Supplier;
  * thread, so they should be on a local disk. While they are invalid, the previous version stays in use.
  */
 public final class ClientTls {
-    private static final HandshakeScheduler HANDSHAKE_SCHEDULER = new HandshakeScheduler("viewstamp-client-handshake", Integer.MAX_VALUE);
+    private static final HandshakeScheduler HANDSHAKE_SCHEDULER =
+            new HandshakeScheduler("viewstamp-client-handshake", Integer.MAX_VALUE);
     private static final int MAX_HANDSHAKES_PER_NODE = 64;
     private static final HandshakeLimiter HANDSHAKE_LIMITER = new HandshakeLimiter(MAX_HANDSHAKES_PER_NODE);
 

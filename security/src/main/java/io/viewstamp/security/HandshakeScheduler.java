@@ -88,7 +88,8 @@ final class HandshakeScheduler {
     /** Appends a TLS handler to {@code channel}. With {@code prioritized}, its handshake counts as started at once. */
     @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports the outcome.
     SslHandler addTlsHandler(Channel channel, SslContext tlsContext, boolean prioritized) {
-        ChannelExecutor executor = new ChannelExecutor(prioritized, action -> runInNextIteration(channel.eventLoop(), action));
+        ChannelExecutor executor =
+                new ChannelExecutor(prioritized, action -> runInNextIteration(channel.eventLoop(), action));
         SslHandler handler = new SslHandler(tlsContext.newEngine(channel.alloc()), executor) {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
@@ -180,7 +181,8 @@ final class HandshakeScheduler {
                 activeSequences.remove(sequence);
                 long newSequence = ++lastSequence;
                 sequence = newSequence;
-                (prioritized ? priorityTasks : firstTasks).put(sequence, new Task(() -> runTask(action, newSequence), nanoClock.getAsLong()));
+                (prioritized ? priorityTasks : firstTasks)
+                        .put(sequence, new Task(() -> runTask(action, newSequence), nanoClock.getAsLong()));
             }
             prioritized = true;
             threads.execute(HandshakeScheduler.this::runTasks);

@@ -18,7 +18,8 @@ class HandshakeSchedulerTest {
     private final List<String> order = new ArrayList<>();
     private final List<Runnable> loopTasks = new ArrayList<>();
     private long nowNanos;
-    private final HandshakeScheduler scheduler = new HandshakeScheduler(submissions::add, () -> nowNanos, HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT);
+    private final HandshakeScheduler scheduler =
+            new HandshakeScheduler(submissions::add, () -> nowNanos, HandshakeScheduler.NODE_MAX_ACTIVE_TASK_COUNT);
 
     private HandshakeScheduler.ChannelExecutor startHandshake(String name, boolean prioritized) {
         HandshakeScheduler.ChannelExecutor executor = scheduler.new ChannelExecutor(prioritized, loopTasks::add);
