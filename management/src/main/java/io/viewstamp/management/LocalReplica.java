@@ -13,6 +13,7 @@ import java.util.List;
  * @param copyBytes the room that another node needs for a new replica
  * @param loading true while the replica loads its state or recovers
  * @param requestCount the requests that this replica has received since its start
+ * @param featureLevel the level that a node needs to join the group
  */
 public record LocalReplica(
         long groupId,
@@ -28,7 +29,8 @@ public record LocalReplica(
         long storedBytes,
         long copyBytes,
         boolean loading,
-        long requestCount) {
+        long requestCount,
+        int featureLevel) {
 
     /** The replica's status, reduced to what the manager distinguishes. */
     public enum Phase {

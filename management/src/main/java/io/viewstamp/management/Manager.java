@@ -73,7 +73,7 @@ public interface Manager {
      *
      * @return a list of another size than {@code replicaCount} if the group is unknown or too few nodes accept replicas
      */
-    List<String> chooseResizedMembers(long groupId, int replicaCount);
+    List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel);
 
     /**
      * Publishes a committed configuration or a deletion; ignored unless it supersedes the known descriptor. Every named

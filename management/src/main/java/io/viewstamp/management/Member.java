@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param processId {@link Manager#getProcessId} of the node's latest known run
  * @param freeBytes about the size of the largest replica that the node has room for
+ * @param featureLevel the highest level of a group that the node can join
  */
 public record Member(
         String name,
@@ -19,7 +20,8 @@ public record Member(
         int replicaCount,
         int primaryCount,
         long storedBytes,
-        long freeBytes) {
+        long freeBytes,
+        int featureLevel) {
 
     /** The gossip layer's verdict. */
     public enum State {

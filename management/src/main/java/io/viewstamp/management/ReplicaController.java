@@ -14,6 +14,12 @@ public interface ReplicaController {
      */
     void startReplica(GroupDescriptor descriptor, StartMode mode);
 
+    /** Returns the highest feature level of a group that this node can join, at least 1. */
+    int getFeatureLevel();
+
+    /** Sets the lowest level among the cluster's nodes. A group that rose above it could not use them for a repair. */
+    void setClusterFeatureLevel(int level);
+
     /** Returns the size of the largest replica that this node has room for. */
     long getFreeBytes();
 

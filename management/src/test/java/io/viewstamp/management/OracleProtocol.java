@@ -81,6 +81,7 @@ final class OracleProtocol {
             @Override
             public void startReplica(GroupDescriptor descriptor, StartMode mode) {
                 assertThat(mode).isNotEqualTo(StartMode.STARTUP);
+                assertThat(node.featureLevel).as("the level of %s", node.name).isEqualTo(TestNode.CURRENT_LEVEL);
                 assertThat(descriptor.members().contains(node.name)).isEqualTo(mode == StartMode.RECOVERY);
                 LocalReplica existing = node.replicas.get(descriptor.groupId());
                 if (mode == StartMode.RECOVERY && (existing == null || existing.epoch() < descriptor.epoch())) {
@@ -90,6 +91,16 @@ final class OracleProtocol {
                     groups.get(descriptor.groupId()).learnerStartNanos.put(node.name, cluster.nowNanos);
                     putIdleReplica(node, descriptor, Phase.LEARNER);
                 }
+            }
+
+            @Override
+            public int getFeatureLevel() {
+                return node.featureLevel;
+            }
+
+            @Override
+            public void setClusterFeatureLevel(int level) {
+                node.clusterFeatureLevel = level;
             }
 
             @Override
@@ -164,7 +175,8 @@ final class OracleProtocol {
                 replica.storedBytes(),
                 replica.copyBytes(),
                 replica.loading(),
-                group == null ? 0 : (long) group.requestCount);
+                group == null ? 0 : (long) group.requestCount,
+                replica.featureLevel());
     }
 
     private void reconfigureGroup(TestNode node, Group group, long expectedEpoch, List<String> members) {
@@ -272,7 +284,8 @@ final class OracleProtocol {
                 storedBytes,
                 storedBytes,
                 node.loading,
-                0);
+                0,
+                TestNode.CURRENT_LEVEL);
         if (!replica.equals(node.replicas.put(replica.groupId(), replica))) {
             node.schedule(0, () -> node.manager.onReplicaChanged(replica));
         }

@@ -15,6 +15,9 @@ import java.util.random.RandomGenerator;
 final class TestNode implements ManagerHost {
     static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
 
+    /** The feature level of every group. */
+    static final int CURRENT_LEVEL = 2;
+
     final int index;
     final String name;
     final String zone;
@@ -30,6 +33,8 @@ final class TestNode implements ManagerHost {
     long loopStallNanos;
     long loopDelayNanos;
     boolean loading;
+    int featureLevel = CURRENT_LEVEL;
+    int clusterFeatureLevel;
     Set<String> impairedNodes = Set.of();
     long sentMessageCount;
     long sentBytes;

@@ -2,7 +2,7 @@ package io.viewstamp.protocol;
 
 /**
  * Numbers the additions to the wire formats and to the state machine. Each end of a connection announces its level in
- * the handshake, and is sent nothing above it. A group logs its level once all its replicas support it.
+ * the handshake, and is sent nothing above it. A group logs its level once all nodes support it.
  */
 public final class FeatureLevel {
     /** Of a node that has completed no handshake with this process. */

@@ -72,6 +72,12 @@ public interface DataPlane {
     /** Returns the client connections with the highest recent request rates, the busiest first. */
     List<ClientRate> getBusiestClients();
 
+    /** Returns {@link NodeOptions#featureLevel}. */
+    int getFeatureLevel();
+
+    /** Sets the level above which no local primary raises its group. */
+    void setClusterFeatureLevel(int level);
+
     /** Sets the route for redirects; a local replica's later epoch or view overrides it. */
     void setRoute(Route route);
 

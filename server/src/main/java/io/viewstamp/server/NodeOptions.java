@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.NamespaceOptions;
 
 /**
@@ -13,6 +14,7 @@ import io.viewstamp.statemachine.NamespaceOptions;
  *     connections with few requests are admitted, and renewals.
  * @param maxParkMillis how long a request waits for a local replica that is between primaries
  * @param historyBudgetBytes the history of all busy groups of the node; each keeps its minimum in any case
+ * @param featureLevel the level that the node gossips; a lower one than {@link FeatureLevel#CURRENT} simulates an earlier release
  */
 public record NodeOptions(
         NamespaceOptions namespace,
@@ -22,7 +24,8 @@ public record NodeOptions(
         int maxPeerQueueBytes,
         int maxOpenRequests,
         long maxParkMillis,
-        long historyBudgetBytes) {
+        long historyBudgetBytes,
+        int featureLevel) {
 
     public static final NodeOptions DEFAULT = new NodeOptions(
             NamespaceOptions.DEFAULT,
@@ -32,7 +35,8 @@ public record NodeOptions(
             32 * 1024 * 1024,
             16_384,
             500,
-            Runtime.getRuntime().maxMemory() / 12);
+            Runtime.getRuntime().maxMemory() / 12,
+            FeatureLevel.CURRENT);
 
     public NodeOptions {
         requirePositive("minCheckpointLogBytes", minCheckpointLogBytes);
@@ -42,6 +46,19 @@ public record NodeOptions(
         requirePositive("maxOpenRequests", maxOpenRequests);
         requirePositive("maxParkMillis", maxParkMillis);
         requirePositive("historyBudgetBytes", historyBudgetBytes);
+    }
+
+    public NodeOptions withFeatureLevel(int level) {
+        return new NodeOptions(
+                namespace,
+                minCheckpointLogBytes,
+                maxConcurrentCheckpoints,
+                bulkBytesPerSecond,
+                maxPeerQueueBytes,
+                maxOpenRequests,
+                maxParkMillis,
+                historyBudgetBytes,
+                level);
     }
 
     private static void requirePositive(String name, long value) {

@@ -42,7 +42,7 @@ final class FeatureUpgrade {
             throw new RequestException(
                     temporary ? FailureCode.UNAVAILABLE : FailureCode.UNSUPPORTED,
                     "the request needs feature_level=" + requiredLevel + ", and the namespace has " + groupLevel
-                            + " until the nodes of all its members are upgraded and reachable");
+                            + " until all nodes are upgraded and its members are reachable");
         }
     }
 }

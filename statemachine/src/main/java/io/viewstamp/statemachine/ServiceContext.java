@@ -66,7 +66,7 @@ public interface ServiceContext {
     /** Reports the open streams, and the total size of the requests that opened them. */
     default void setStreamUsage(int streamCount, long requestBytes) {}
 
-    /** Returns the lowest {@link FeatureLevel} among the nodes of the group's members and learners. */
+    /** Returns the lowest {@link FeatureLevel} among the cluster's nodes and the group's members and learners. */
     default int getSupportedFeatureLevel() {
         return FeatureLevel.CURRENT;
     }

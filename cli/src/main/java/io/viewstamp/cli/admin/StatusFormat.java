@@ -12,6 +12,7 @@ import io.viewstamp.protocol.ResourceUsage;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,24 @@ final class StatusFormat {
                 .filter(group -> !group.getRepairBlockedBy().isEmpty())
                 .forEach(group -> sections.add(Text.escapeControls(
                         group.getName() + " cannot replace a member: " + group.getRepairBlockedBy())));
+        describeUpgrade(status.getNodesList(), groups).ifPresent(sections::add);
         return String.join("\n\n", sections);
+    }
+
+    private static Optional<String> describeUpgrade(List<NodeStatus> nodes, List<NamespaceStatus> groups) {
+        int level = nodes.stream().mapToInt(NodeStatus::getFeatureLevel).max().orElse(0);
+        List<String> outdatedNodes = nodes.stream()
+                .filter(node -> node.getFeatureLevel() < level)
+                .map(NodeStatus::getName)
+                .toList();
+        long groupCount = groups.stream()
+                .filter(group -> group.getFeatureLevel() != 0 && group.getFeatureLevel() < level)
+                .count();
+        return outdatedNodes.isEmpty() && groupCount == 0
+                ? Optional.empty()
+                : Optional.of(Text.escapeControls("Below feature level " + level + ": " + groupCount + " of "
+                        + groups.size() + " groups"
+                        + (outdatedNodes.isEmpty() ? "" : "; nodes to upgrade: " + String.join(", ", outdatedNodes))));
     }
 
     /** Returns the used percentage of a budget and its limit, or an empty string if the node did not report it. */
@@ -114,6 +132,7 @@ final class StatusFormat {
             ArrayNode staleGroupIds = object.put("name", node.getName())
                     .put("address", node.getAddress())
                     .put("zone", node.getZone())
+                    .put("feature_level", node.getFeatureLevel())
                     .put("state", node.getState())
                     .put("replica_count", node.getReplicaCount())
                     .put("primary_count", node.getPrimaryCount())
@@ -141,6 +160,7 @@ final class StatusFormat {
                 .put("view", group.getView())
                 .put("primary", emptyToNull(group.getPrimary()))
                 .put("serving", group.getServing())
+                .put("feature_level", group.getFeatureLevel())
                 .put("stored_bytes", group.getStoredBytes())
                 .put("requests_per_second", group.getRequestsPerSecond())
                 .put("repair_blocked_by", emptyToNull(group.getRepairBlockedBy()))

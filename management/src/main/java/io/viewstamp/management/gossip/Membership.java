@@ -66,8 +66,11 @@ public final class Membership {
                 .build();
     }
 
-    public void start(long freeBytes) {
-        ownEntry = ownEntry.toBuilder().setFreeBytes(freeBytes).build();
+    public void start(long freeBytes, int featureLevel) {
+        ownEntry = ownEntry.toBuilder()
+                .setFreeBytes(freeBytes)
+                .setFeatureLevel(featureLevel)
+                .build();
         store.publishEntry(Entry.newBuilder().setMember(ownEntry));
     }
 
@@ -90,6 +93,12 @@ public final class Membership {
     public long getFreeBytes(String node) {
         MemberEntry entry = entries.get(node);
         return entry != null && entry.hasFreeBytes() ? entry.getFreeBytes() : Long.MAX_VALUE;
+    }
+
+    /** A node that publishes no level has the first. */
+    public int getFeatureLevel(String node) {
+        return Math.max(
+                1, entries.getOrDefault(node, MemberEntry.getDefaultInstance()).getFeatureLevel());
     }
 
     public MemberEntry getOwnEntry() {

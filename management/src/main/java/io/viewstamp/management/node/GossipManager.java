@@ -54,6 +54,7 @@ public final class GossipManager implements Manager {
     private final Disseminator disseminator;
     private final FailureDetector detector;
     private final NodeConditions conditions;
+    private final ClusterView cluster;
     private final MemberSelector selector;
     private final PermitIssuer permitIssuer;
     private final MoveCoordinator coordinator;
@@ -81,7 +82,7 @@ public final class GossipManager implements Manager {
         supervisor = new ReplicaSupervisor(settings.name(), host, controller, directory);
         conditions = new NodeConditions(settings.name(), host, supervisor::isAnyLoading);
         detector = new FailureDetector(settings, host, messenger, conditions, this::onVerdictChanged);
-        ClusterView cluster = new ClusterView(settings, membership, directory, intents, detector, conditions);
+        cluster = new ClusterView(settings, membership, directory, intents, detector, conditions);
         selector = new MemberSelector(host, cluster);
         permitIssuer = new PermitIssuer(host, messenger, controller, cluster);
         coordinator = new MoveCoordinator(host, messenger, controller, cluster, selector);
@@ -97,7 +98,8 @@ public final class GossipManager implements Manager {
             }
         });
         startedEmpty = getClusterId() == 0;
-        membership.start(controller.getFreeBytes());
+        membership.start(controller.getFreeBytes(), controller.getFeatureLevel());
+        controller.setClusterFeatureLevel(cluster.computeFeatureLevel());
         prober.start();
         conditions.start();
         detector.start();
@@ -224,7 +226,7 @@ public final class GossipManager implements Manager {
     }
 
     @Override
-    public List<String> chooseResizedMembers(long groupId, int replicaCount) {
+    public List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel) {
         GroupDescriptor group = directory.findDescriptor(groupId);
         if (group == null || group.deleted()) {
             return List.of();
@@ -233,7 +235,8 @@ public final class GossipManager implements Manager {
                 group.members(),
                 directory.getPrimaryHint(group).node(),
                 replicaCount,
-                directory.getStoredBytes(groupId));
+                directory.getStoredBytes(groupId),
+                featureLevel);
     }
 
     @Override
@@ -410,6 +413,7 @@ public final class GossipManager implements Manager {
     private void onReportsRefreshed() {
         updateWatches();
         membership.publishFreeBytes(controller.getFreeBytes(), false);
+        controller.setClusterFeatureLevel(cluster.computeFeatureLevel());
     }
 
     private void updateWatches() {
@@ -438,6 +442,7 @@ public final class GossipManager implements Manager {
                 load.getReplicaCount(),
                 load.getPrimaryCount(),
                 load.getStoredBytes(),
-                membership.getFreeBytes(node));
+                membership.getFreeBytes(node),
+                membership.getFeatureLevel(node));
     }
 }

@@ -46,7 +46,10 @@ final class BalancePlanner {
                 }
                 // An optional move leaves room for the replica to double.
                 List<Candidate> ranked = selector.rankCandidates(
-                        group.getMembers(), group.getMembersExcept(source), 2 * group.getCopyBytes());
+                        group.getMembers(),
+                        group.getMembersExcept(source),
+                        2 * group.getCopyBytes(),
+                        group.getFeatureLevel());
                 int sourceOverlap = cluster.countZoneOverlap(source, group.getMembers());
                 for (Candidate candidate : backoffs.selectAvailable(ranked, 1)) {
                     long gain = cluster.getNodeWeight(source)

@@ -48,6 +48,21 @@ public record ClusterView(
         return membership.getFreeBytes(node) > replicaBytes;
     }
 
+    boolean supportsLevel(String node, int featureLevel) {
+        return membership.getFeatureLevel(node) >= featureLevel;
+    }
+
+    /** Returns the lowest feature level among the nodes, except those whose replicas are being replaced. */
+    public int computeFeatureLevel() {
+        int level = membership.getOwnEntry().getFeatureLevel();
+        for (MemberEntry entry : membership.getEntries()) {
+            if (entry.getFeatureLevel() < level && !needsReplacement(entry.getName())) {
+                level = membership.getFeatureLevel(entry.getName());
+            }
+        }
+        return level;
+    }
+
     boolean needsReplacement(String node) {
         long timeoutNanos = settings.replacementTimeout().toNanos();
         return intents.getNodeIntent(node) == NodeIntent.REMOVED

@@ -19,6 +19,10 @@ public record LedGroup(GroupDescriptor descriptor, LocalReplica replica) {
         return replica.copyBytes();
     }
 
+    int getFeatureLevel() {
+        return replica.featureLevel();
+    }
+
     List<String> getBackups() {
         return getMembersExcept(replica.primary());
     }

@@ -52,7 +52,7 @@ public final class MemberSelector {
     /** Chooses and reserves the members of a new group, the primary first. */
     public List<String> chooseMembers(String namespace, int replicaCount) {
         releaseReservation(namespace);
-        List<String> members = new ArrayList<>(addMembers(List.of(), replicaCount, 0));
+        List<String> members = new ArrayList<>(addMembers(List.of(), replicaCount, 0, 0));
         members.sort(Comparator.comparingInt(this::countPrimaries));
         if (members.size() == replicaCount && replicaCount > 0 && reservations.size() < MAX_RESERVATION_COUNT) {
             reservations.put(namespace, new Reservation(List.copyOf(members), host.getNanoTime() + RESERVATION_NANOS));
@@ -70,7 +70,8 @@ public final class MemberSelector {
     }
 
     /** Adds or removes members other than {@code primary} until there are {@code replicaCount}, if possible. */
-    public List<String> resizeMembers(List<String> members, String primary, int replicaCount, long replicaBytes) {
+    public List<String> resizeMembers(
+            List<String> members, String primary, int replicaCount, long replicaBytes, int featureLevel) {
         List<String> resized = new ArrayList<>(members);
         while (resized.size() > Math.max(1, replicaCount)) {
             resized.remove(resized.stream()
@@ -80,16 +81,20 @@ public final class MemberSelector {
                             .thenComparingLong(cluster::getNodeWeight))
                     .orElseThrow());
         }
-        return addMembers(resized, replicaCount, replicaBytes);
+        return addMembers(resized, replicaCount, replicaBytes, featureLevel);
     }
 
     /** Returns the nodes outside {@code members} that could join {@code stayingMembers}, the best first. */
-    List<Candidate> rankCandidates(List<String> members, List<String> stayingMembers, long replicaBytes) {
+    List<Candidate> rankCandidates(
+            List<String> members, List<String> stayingMembers, long replicaBytes, int featureLevel) {
         expireReservations();
         List<Candidate> candidates = new ArrayList<>();
         for (MemberEntry entry : cluster.membership().getEntries()) {
             String node = entry.getName();
-            if (!members.contains(node) && cluster.acceptsReplicas(node) && cluster.hasRoom(node, replicaBytes)) {
+            if (!members.contains(node)
+                    && cluster.acceptsReplicas(node)
+                    && cluster.hasRoom(node, replicaBytes)
+                    && cluster.supportsLevel(node, featureLevel)) {
                 long loadLevel = Math.round((double) cluster.getNodeWeight(node) / ClusterView.REPLICA_WEIGHT)
                         + reservedLoads.getLoad(node).getReplicaCount();
                 candidates.add(new Candidate(
@@ -105,10 +110,11 @@ public final class MemberSelector {
         return candidates;
     }
 
-    private List<String> addMembers(List<String> initialMembers, int replicaCount, long replicaBytes) {
+    private List<String> addMembers(
+            List<String> initialMembers, int replicaCount, long replicaBytes, int featureLevel) {
         List<String> members = new ArrayList<>(initialMembers);
         while (members.size() < replicaCount) {
-            List<Candidate> candidates = rankCandidates(members, members, replicaBytes);
+            List<Candidate> candidates = rankCandidates(members, members, replicaBytes, featureLevel);
             if (candidates.isEmpty()) {
                 break;
             }

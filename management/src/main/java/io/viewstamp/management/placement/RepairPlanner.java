@@ -39,7 +39,8 @@ final class RepairPlanner {
         boolean reached = target.size() == group.getMembers().size() && target.containsAll(group.getMembers());
         boolean unreachable = target.stream()
                 .anyMatch(node -> cluster.needsReplacement(node)
-                        || (!cluster.isActive(node) && !group.getMembers().contains(node)));
+                        || (!(cluster.isActive(node) && cluster.supportsLevel(node, group.getFeatureLevel()))
+                                && !group.getMembers().contains(node)));
         if (reached || unreachable) {
             cluster.intents().clearTarget(group.getGroupId());
             return List.of();
@@ -129,7 +130,8 @@ final class RepairPlanner {
         if (group.risksFaultTolerance(remaining)) {
             return null;
         }
-        List<Candidate> ranked = selector.rankCandidates(group.getMembers(), remaining, group.getCopyBytes());
+        List<Candidate> ranked =
+                selector.rankCandidates(group.getMembers(), remaining, group.getCopyBytes(), group.getFeatureLevel());
         List<Candidate> available = backoffs.selectAvailable(ranked, 0);
         if (available.isEmpty()) {
             return null;

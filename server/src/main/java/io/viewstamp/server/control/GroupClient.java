@@ -6,12 +6,14 @@ import io.viewstamp.management.PrimaryHint;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.server.control.ControlProto.Call;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Calls the primary of one group from this node, following redirects and trying each member in turn. */
@@ -43,11 +45,19 @@ final class GroupClient {
 
     /** Returns the node that answered a quorum-confirmed read. */
     CompletableFuture<String> confirmPrimary(long deadlineNanos) {
+        return readInfo(deadlineNanos, (node, _) -> node);
+    }
+
+    CompletableFuture<NamespaceInfo> readInfo(long deadlineNanos) {
+        return readInfo(deadlineNanos, (_, info) -> info);
+    }
+
+    private <T> CompletableFuture<T> readInfo(long deadlineNanos, BiFunction<String, NamespaceInfo, T> mapper) {
         Request.Builder request = Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance());
         return callWithRetries(
                 deadlineNanos,
                 node -> send(node, request, NodeRpc.QUERY_TIMEOUT_MILLIS, deadlineNanos)
-                        .thenApply(_ -> node));
+                        .thenApply(response -> mapper.apply(node, response.getGetNamespaceInfo())));
     }
 
     /** Applies {@code attempt} to one candidate for the primary after another. */

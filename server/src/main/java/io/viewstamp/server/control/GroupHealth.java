@@ -3,6 +3,7 @@ package io.viewstamp.server.control;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.control.ControlProto.ReplicaState;
@@ -77,6 +78,7 @@ final class GroupHealth {
             return status;
         }
         status.setView(primary.getView()).setStoredBytes(primary.getInfo().getStoredBytes());
+        status.setFeatureLevel(Math.max(FeatureLevel.INITIAL, primary.getInfo().getFeatureLevel()));
         switch (primary.getInfo().getLifecycle()) {
             case CREATED -> status.setWaitingFor("its activation by the catalog's primary");
             case SEALED -> status.setWaitingFor("its grants to expire, because it is being deleted");
@@ -118,9 +120,14 @@ final class GroupHealth {
         long replicaBytes =
                 Objects.requireNonNull(replicas.get(status.getPrimary())).getCopyBytes();
         List<Member> candidates = Capacities.listCandidates(context, members);
+        List<Member> fullNodes = Capacities.selectFullNodes(candidates, replicaBytes);
+        List<Member> outdatedNodes = OutdatedNodes.selectOutdatedNodes(candidates, status.getFeatureLevel());
         if (!candidates.isEmpty()
-                && Capacities.selectFullNodes(candidates, replicaBytes).equals(candidates)) {
-            status.setRepairBlockedBy(Capacities.describeShortage(candidates, replicaBytes));
+                && candidates.stream().allMatch(node -> fullNodes.contains(node) || outdatedNodes.contains(node))) {
+            status.setRepairBlockedBy(
+                    outdatedNodes.isEmpty()
+                            ? Capacities.describeShortage(candidates, replicaBytes)
+                            : OutdatedNodes.describeUpgrade(outdatedNodes, status.getFeatureLevel()));
         }
     }
 

@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.ControlProto.Call;
 import io.viewstamp.server.control.ControlProto.TransferPrimary;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -26,13 +28,23 @@ final class PlacementCommands {
     }
 
     CompletableFuture<Empty> resize(GroupDescriptor group, int replicaCount, long deadlineNanos) {
+        // Balancing may swap a member as soon as the size is reached.
+        return reconfigure(
+                group,
+                level -> chooseResizedMembers(group, replicaCount, level),
+                members -> members.size() == replicaCount,
+                deadlineNanos);
+    }
+
+    private List<String> chooseResizedMembers(GroupDescriptor group, int replicaCount, int featureLevel) {
         List<String> target = context.manager().getTargetMembers(group.groupId());
         if (target.size() != replicaCount) {
             target = group.members().size() == replicaCount
                     ? group.members()
-                    : context.manager().chooseResizedMembers(group.groupId(), replicaCount);
+                    : context.manager().chooseResizedMembers(group.groupId(), replicaCount, featureLevel);
         }
         if (target.size() != replicaCount) {
+            OutdatedNodes.requireLevel(Capacities.listCandidates(context, group.members()), featureLevel);
             Capacities.requireCandidates(
                     context,
                     group.members(),
@@ -40,8 +52,7 @@ final class PlacementCommands {
                     context.manager().getStoredBytes(group.groupId()));
             throw starter.explainNodeShortage(replicaCount);
         }
-        // Balancing may swap a member as soon as the size is reached.
-        return reconfigure(group, target, members -> members.size() == replicaCount, deadlineNanos);
+        return target;
     }
 
     CompletableFuture<Empty> move(GroupDescriptor group, List<String> nodes, long deadlineNanos) {
@@ -56,14 +67,26 @@ final class PlacementCommands {
                     context.manager().getStoredBytes(group.groupId()));
         }
         return reconfigure(
-                group, nodes, members -> members.size() == nodes.size() && members.containsAll(nodes), deadlineNanos);
+                group,
+                level -> {
+                    OutdatedNodes.requireLevel(
+                            added.stream().map(context::requireMember).toList(), level);
+                    return nodes;
+                },
+                members -> members.size() == nodes.size() && members.containsAll(nodes),
+                deadlineNanos);
     }
 
+    /** {@code targetSelector} receives the group's feature level. */
     private CompletableFuture<Empty> reconfigure(
-            GroupDescriptor group, List<String> target, Predicate<List<String>> isReached, long deadlineNanos) {
+            GroupDescriptor group,
+            IntFunction<List<String>> targetSelector,
+            Predicate<List<String>> isReached,
+            long deadlineNanos) {
         long groupId = group.groupId();
         Scheduler scheduler = context.scheduler();
-        return confirmServing(group, deadlineNanos).thenCompose(_ -> {
+        return confirmServing(group, deadlineNanos).thenCompose(info -> {
+            List<String> target = targetSelector.apply(info.getFeatureLevel());
             context.manager().setTargetMembers(groupId, target);
             TargetProgress progress = new TargetProgress(groupId, target, isReached);
             // The read is the paper's CheckEpoch: it succeeds only once a quorum of the new epoch is running.
@@ -137,9 +160,9 @@ final class PlacementCommands {
                         "the transfer has not finished"));
     }
 
-    private CompletableFuture<String> confirmServing(GroupDescriptor group, long deadlineNanos) {
+    private CompletableFuture<NamespaceInfo> confirmServing(GroupDescriptor group, long deadlineNanos) {
         return Futures.explainFailure(
-                new GroupClient(context, group).confirmPrimary(deadlineNanos),
+                new GroupClient(context, group).readInfo(deadlineNanos),
                 FailureCode.UNAVAILABLE,
                 "namespace " + Descriptors.getDisplayName(group) + " is not serving");
     }

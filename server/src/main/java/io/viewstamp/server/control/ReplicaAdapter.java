@@ -52,7 +52,8 @@ final class ReplicaAdapter implements ReplicaController {
                 replica.copyBytes(),
                 report.status() == ReplicaStatus.RECOVERING
                         || (replica.loading() && phase != LocalReplica.Phase.RETIRED),
-                replica.requestCount());
+                replica.requestCount(),
+                replica.info().getFeatureLevel());
     }
 
     @Override
@@ -68,6 +69,16 @@ final class ReplicaAdapter implements ReplicaController {
                 throw new IllegalArgumentException("mode=STARTUP for groupId=" + descriptor.groupId()
                         + " needs a creation request, not a descriptor");
         }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return dataPlane.getFeatureLevel();
+    }
+
+    @Override
+    public void setClusterFeatureLevel(int level) {
+        dataPlane.setClusterFeatureLevel(level);
     }
 
     @Override

@@ -102,6 +102,7 @@ final class StatusReporter {
                 .setName(member.name())
                 .setAddress(member.address())
                 .setZone(member.zone())
+                .setFeatureLevel(member.featureLevel())
                 .addAllEtcdAddresses(member.serviceAddresses())
                 .setState(describeState(member))
                 .addAllResources(reply.getResourcesList())

@@ -10,14 +10,18 @@ import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a {@link HostedGroup}, which is in memory, being loaded, or absent while the replica is stopped. */
 final class HostedState implements ServiceContext {
+    private static final long GOSSIP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final OutageMeter outageMeter = new OutageMeter();
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
     private final GroupStorage storage;
+    private final long createdNanos;
 
     // At most one of these two is set.
     private @Nullable GroupService service;
@@ -29,6 +33,7 @@ final class HostedState implements ServiceContext {
         this.group = group;
         this.replicaLoop = replicaLoop;
         this.storage = storage;
+        this.createdNanos = replicaLoop.getLoop().getNanoTime();
     }
 
     GroupService createService() {
@@ -216,8 +221,20 @@ final class HostedState implements ServiceContext {
 
     @Override
     public int getSupportedFeatureLevel() {
-        return group.getPeerLevels()
-                .getSupportedLevel(group.getReplica().getConfiguration().members());
+        int level = Math.min(
+                replicaLoop.getContext().transport().getClusterFeatureLevel(),
+                group.getPeerLevels()
+                        .getSupportedLevel(group.getReplica().getConfiguration().members()));
+        return level > FeatureLevel.INITIAL && mayLackGossip() ? FeatureLevel.UNKNOWN : level;
+    }
+
+    /** A wiped node can become a primary before it knows of the outdated nodes, but never in a group's first view. */
+    private boolean mayLackGossip() {
+        if (getNanoTime() - createdNanos >= GOSSIP_DELAY_NANOS) {
+            return false;
+        }
+        Route route = getRoute();
+        return route.getEpoch() > 0 || route.getView() > 0;
     }
 
     OutageMeter getOutageMeter() {

@@ -146,6 +146,16 @@ final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public int getFeatureLevel() {
+        return context.options().featureLevel();
+    }
+
+    @Override
+    public void setClusterFeatureLevel(int level) {
+        transport.setClusterFeatureLevel(level);
+    }
+
+    @Override
     public MemoryLedger getLedger() {
         return context.ledger();
     }

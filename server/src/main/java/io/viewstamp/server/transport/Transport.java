@@ -35,6 +35,7 @@ public final class Transport {
     private final Map<String, Integer> featureLevels = new ConcurrentHashMap<>();
     private final Map<String, PeerActivity> activities = new ConcurrentHashMap<>();
     private final LogThrottle logThrottle = new LogThrottle();
+    private volatile int clusterFeatureLevel = FeatureLevel.UNKNOWN;
     private volatile long clusterId;
 
     /** This node's identity in handshakes, its connection limit, and the limits of each outgoing peer connection. */
@@ -195,6 +196,15 @@ public final class Transport {
     /** Any thread. Returns the level of the last handshake with {@code node}, or {@link FeatureLevel#UNKNOWN}. */
     public int getFeatureLevel(String node) {
         return featureLevels.getOrDefault(node, FeatureLevel.UNKNOWN);
+    }
+
+    /** Any thread. Returns the lowest level in the cluster according to gossip, which also covers unconnected nodes. */
+    public int getClusterFeatureLevel() {
+        return clusterFeatureLevel;
+    }
+
+    public void setClusterFeatureLevel(int level) {
+        clusterFeatureLevel = level;
     }
 
     /** Any thread. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.budget.MemoryLedger;
@@ -141,6 +142,9 @@ class ClusterControllerTest {
                     recordCall(method.getName(), arguments);
                     if (method.getReturnType() == MemoryLedger.class) {
                         return new MemoryLedger("n1", new NodeBudget("n1", ResourceLimits.UNLIMITED));
+                    }
+                    if (method.getName().equals("getFeatureLevel")) {
+                        return FeatureLevel.CURRENT;
                     }
                     if (method.getReturnType() == RandomGenerator.class) {
                         return random;

@@ -3,6 +3,7 @@ package io.viewstamp.simulator.cluster;
 import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeOptions;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -62,7 +63,8 @@ public final class Cluster {
                 (int) drawLogUniform(random, 64 << 10, 1 << 20),
                 drawPercent(random, 20) ? 32 : 1024,
                 NodeOptions.DEFAULT.maxParkMillis(),
-                2 * namespace.maxHistoryBytes());
+                2 * namespace.maxHistoryBytes(),
+                FeatureLevel.CURRENT);
     }
 
     public void start() {

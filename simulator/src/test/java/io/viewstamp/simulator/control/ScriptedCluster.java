@@ -115,7 +115,7 @@ public final class ScriptedCluster {
         return cluster;
     }
 
-    void addNode(String name, List<String> seedNodes) {
+    public void addNode(String name, List<String> seedNodes) {
         List<String> seeds =
                 seedNodes.stream().map(SimulatedNetwork::getAddress).toList();
         NodeIdentity identity =

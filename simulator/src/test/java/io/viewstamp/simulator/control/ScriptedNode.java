@@ -7,6 +7,7 @@ import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
 import io.viewstamp.server.NodeIdentity;
 import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
@@ -34,6 +35,7 @@ public final class ScriptedNode {
     private final NodeIdentity identity;
     private final SplittableRandom random;
     private final Map<ProtocolEvent, Integer> eventCounts = new EnumMap<>(ProtocolEvent.class);
+    private NodeOptions options;
     private SimulatedProcess process;
     private SimulatedNodeRuntime runtime;
     private int replicaLoopCount = 1;
@@ -47,6 +49,7 @@ public final class ScriptedNode {
         this.cluster = cluster;
         this.identity = identity;
         this.random = random;
+        options = cluster.nodeOptions;
         disk = new SimulatedDisk(random.split());
     }
 
@@ -91,7 +94,7 @@ public final class ScriptedNode {
         budget = new NodeBudget(identity.name(), limits, () -> diskSpace);
         Node node = new Node(
                 identity,
-                cluster.nodeOptions,
+                options,
                 new StorageOptions(identity.name(), false, 512, 256 * 1024, 4),
                 runtime.createStorageEnvironment(disk.mount()),
                 runtime,
@@ -129,6 +132,11 @@ public final class ScriptedNode {
     /** Takes effect at the next start. */
     public void setLimits(ResourceLimits limits) {
         this.limits = limits;
+    }
+
+    /** Takes effect at the next start. */
+    public void setFeatureLevel(int level) {
+        options = options.withFeatureLevel(level);
     }
 
     /** Sets what the node measures; its writes are not affected. */

@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.failures;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.server.NodeOptions;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
@@ -61,6 +62,7 @@ abstract class ScriptedFailureTest {
                 defaults.maxPeerQueueBytes(),
                 maxOpenRequests,
                 defaults.maxParkMillis(),
-                1L << 30);
+                1L << 30,
+                FeatureLevel.CURRENT);
     }
 }

@@ -70,7 +70,8 @@ public final class ChildProcesses {
         return buildCommand(profile, jvmOptions, System.getProperty("java.class.path"), mainClass, arguments);
     }
 
-    private static List<String> buildCommand(
+    /** Like {@link #buildJavaCommand}, with another class path. */
+    public static List<String> buildCommand(
             String profile, List<String> jvmOptions, String classPath, Class<?> mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -31,6 +31,9 @@ public final class ClusterOptions {
     @Nullable
     Path logDirectory;
 
+    @Nullable
+    EarlierBuild earlierBuild;
+
     Duration timeout = Duration.ofMinutes(2);
 
     public ClusterOptions(int nodeCount) {
@@ -116,6 +119,12 @@ public final class ClusterOptions {
     /** Secures all listeners. The cluster issues its nodes' certificates, and its own clients are "admin". */
     public ClusterOptions setCredentials(@Nullable ClusterCredentials newCredentials) {
         credentials = newCredentials;
+        return this;
+    }
+
+    /** Runs each node from {@code build} until {@link LocalNode#setUpgraded}. */
+    public ClusterOptions setEarlierBuild(EarlierBuild build) {
+        earlierBuild = build;
         return this;
     }
 

@@ -43,6 +43,7 @@ public final class LocalNode implements ServerProcess {
 
     private boolean launched;
     private boolean paused;
+    private boolean upgraded;
     private volatile String directAddress;
     private volatile String advertisedAddress;
 
@@ -99,6 +100,12 @@ public final class LocalNode implements ServerProcess {
         checkStopped();
         directAddress = newDirectAddress;
         advertisedAddress = newAdvertisedAddress;
+    }
+
+    /** Selects this build, or else that of {@link ClusterOptions#setEarlierBuild}, for a stopped node. */
+    public synchronized void setUpgraded(boolean enabled) {
+        checkStopped();
+        upgraded = enabled;
     }
 
     public NodeDisk getDisk() {
@@ -224,11 +231,15 @@ public final class LocalNode implements ServerProcess {
     }
 
     public String readLogTail() {
+        List<String> lines = readLogLines();
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+    }
+
+    public List<String> readLogLines() {
         try {
-            List<String> lines = new String(Files.readAllBytes(getLogFile()), StandardCharsets.UTF_8)
+            return new String(Files.readAllBytes(getLogFile()), StandardCharsets.UTF_8)
                     .lines()
                     .toList();
-            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -325,7 +336,10 @@ public final class LocalNode implements ServerProcess {
             arguments.addAll(options.credentials.listServerArguments(getName()));
         }
         options.serverArguments.forEach(argument -> arguments.add(argument.replace("{node}", getName())));
-        command.addAll(ChildProcesses.buildViewstampCommand("server", jvmOptions, arguments));
+        command.addAll(
+                options.earlierBuild == null || upgraded
+                        ? ChildProcesses.buildViewstampCommand("server", jvmOptions, arguments)
+                        : options.earlierBuild.buildCommand(jvmOptions, arguments));
         return command;
     }
 

@@ -24,7 +24,8 @@ public interface DriverSession {
 
     /**
      * Joins {@code shardSet}. {@code onAcquired} receives the name of each shard's election, and its grant. {@code
-     * onReplaced} runs when a successor with the same {@code instanceId} has taken over.
+     * onReplaced} runs when a successor with the same {@code instanceId} has taken over. An empty {@code instanceId}
+     * joins without options.
      */
     default CompletableFuture<?> joinShardSet(
             String shardSet,

@@ -5,6 +5,7 @@ import io.viewstamp.client.Entry;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.RawNamespace;
@@ -165,12 +166,17 @@ final class ViewstampDriverNamespace implements DriverNamespace {
                 BiConsumer<String, Grant> onAcquired,
                 Runnable onReplaced) {
             CompletableFuture<ShardMembership> joined = new CompletableFuture<>();
+            ShardListener listener = new ShardAdapter(joined, onAcquired, onReplaced);
+            if (instanceId.isEmpty()) {
+                return session.joinShardSetAsync(shardSet, shardCount, "session-" + session.getId(), listener)
+                        .thenAccept(joined::complete);
+            }
             return session.joinShardSetAsync(
                             shardSet,
                             shardCount,
                             instanceId,
                             ShardOptions.defaults().withInstanceId(instanceId),
-                            new ShardAdapter(joined, onAcquired, onReplaced))
+                            listener)
                     .thenAccept(joined::complete);
         }
 
@@ -217,7 +223,9 @@ final class ViewstampDriverNamespace implements DriverNamespace {
 
         @Override
         public void onLost(Consumer<Boolean> callback) {
-            leadership.onLost(reason -> callback.accept(reason.isHandoff()));
+            // The scenario rolling-upgrade runs this class with a client that lacks LossReason.isHandoff.
+            leadership.onLost(
+                    reason -> callback.accept(reason == LossReason.RESIGNED || reason == LossReason.RELEASE_REQUESTED));
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.viewstamp.testkit.load;
 import io.viewstamp.cli.process.Signal;
 import io.viewstamp.testkit.cluster.ChildProcesses;
 import io.viewstamp.testkit.load.GeneratorCommand.Reply;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** One generator process of a {@link LoadRun}. A scenario may pause or kill it; its history stays valid. */
 public final class GeneratorProcess {
@@ -27,7 +29,8 @@ public final class GeneratorProcess {
     private Reply lastReply = new Reply("", 0, 0);
     private volatile boolean killed;
 
-    GeneratorProcess(LoadSettings settings, Path historyDirectory, int index) {
+    /** {@code overridingJars} precede the class path of this JVM. */
+    GeneratorProcess(LoadSettings settings, Path historyDirectory, int index, List<Path> overridingJars) {
         this.index = index;
         int youngMegabytes = YOUNG_MEGABYTES_PER_LOOP * settings.loopsPerProcess();
         // The history is outside the heap, so little survives and the throughput collector's pauses are short.
@@ -44,8 +47,15 @@ public final class GeneratorProcess {
                 "-Xms" + (youngMegabytes + INITIAL_OLD_MEGABYTES) + "m"));
         settings.jvmOptions().forEach(option -> jvmOptions.add(option.replace("{generator}", "generator-" + index)));
         List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(settings.cores()));
-        command.addAll(ChildProcesses.buildJavaCommand(
-                "tool", jvmOptions, GeneratorMain.class, List.of(historyDirectory.toString(), String.valueOf(index))));
+        String classPath =
+                overridingJars.stream().map(jar -> jar + File.pathSeparator).collect(Collectors.joining())
+                        + System.getProperty("java.class.path");
+        command.addAll(ChildProcesses.buildCommand(
+                "tool",
+                jvmOptions,
+                classPath,
+                GeneratorMain.class,
+                List.of(historyDirectory.toString(), String.valueOf(index))));
         process = ChildProcesses.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         Thread.ofPlatform().name("generator-" + index + "-replies").daemon().start(this::readReplies);
         sendLine(settings);

@@ -53,6 +53,7 @@ public final class LoadRun implements AutoCloseable {
     private final DriverAdmin admin;
     private final TemporaryDirectory historyDirectory;
     private final List<GeneratorProcess> generators = new ArrayList<>();
+    private List<Path> earlierClientJars = List.of();
 
     public LoadRun(LoadSettings settings) {
         this.settings = settings;
@@ -83,6 +84,11 @@ public final class LoadRun implements AutoCloseable {
         return List.copyOf(generators);
     }
 
+    /** Makes every second generator use the client in {@code jars}. Call it before {@link #prepareWorkers}. */
+    public void setEarlierClientJars(List<Path> jars) {
+        earlierClientJars = jars;
+    }
+
     /** Creates the planned namespaces. A caller that needs its own placement creates them itself, empty. */
     public void createNamespaces() {
         LOG.info("creating {} namespaces", namespaces.size());
@@ -97,7 +103,8 @@ public final class LoadRun implements AutoCloseable {
     /** Starts the generators, writes every key, opens sessions and watches, and elects an owner for every shard. */
     public void prepareWorkers() throws InterruptedException {
         for (int i = 0; i < settings.processCount(); i++) {
-            generators.add(new GeneratorProcess(settings, historyDirectory.getPath(), i));
+            generators.add(new GeneratorProcess(
+                    settings, historyDirectory.getPath(), i, i % 2 == 0 ? earlierClientJars : List.of()));
         }
         LOG.info(
                 "preloading {} keys from {} processes with {} event loops each",

@@ -2,6 +2,7 @@ package io.viewstamp.testkit.load;
 
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.history.Operation;
+import io.viewstamp.testkit.workload.NamespacePlan;
 import java.util.Collection;
 
 /** The grants in shard sets during a time window. */
@@ -25,7 +26,7 @@ public final class ShardMovement {
         history.listNamespaces().parallelStream().forEach(namespace -> {
             GrantIntervals.collectByElection(history, namespace, startNanos, _ -> {})
                     .forEach((election, intervals) -> {
-                        if (election.startsWith(WorkerHandle.SHARD_SET + "/")) {
+                        if (election.startsWith(NamespacePlan.SHARD_SET + "/")) {
                             movement.addShard(intervals.values());
                         }
                     });

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 /** One worker's handle on one namespace: it sends and records operations, and keeps the worker's session there. */
 final class WorkerHandle {
     private static final long NOT_RECORDED = -1;
-    static final String SHARD_SET = "shards";
     private static final long ATTEMPT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     final String clientName;
@@ -160,9 +159,9 @@ final class WorkerHandle {
             return CompletableFuture.completedFuture(null);
         }
         return context.retry(() -> member.joinShardSet(
-                SHARD_SET,
+                NamespacePlan.SHARD_SET,
                 namespace.shardSetSize(),
-                getInstanceId(),
+                context.workload.omitInstanceIds() ? "" : getInstanceId(),
                 (election, grant) -> Ownership.startRecording(context, this, election, grant),
                 () -> replaced.complete(null)));
     }

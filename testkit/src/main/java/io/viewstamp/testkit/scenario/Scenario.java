@@ -20,6 +20,11 @@ public interface Scenario {
         return false;
     }
 
+    /** With false, and through the etcd API, all the workload's shards are elections. */
+    default boolean usesShardSets() {
+        return false;
+    }
+
     /** Runs while the namespaces are still empty, so moving them is cheap. */
     default void arrangeGroups(ScenarioRun run) throws InterruptedException {}
 

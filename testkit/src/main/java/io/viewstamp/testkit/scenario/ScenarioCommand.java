@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.scenario;
 
 import io.viewstamp.testkit.bench.Report;
+import io.viewstamp.testkit.cluster.EarlierBuild;
 import io.viewstamp.testkit.scenario.faults.RandomFaults;
 import io.viewstamp.testkit.workload.Workload;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ScenarioCommand implements Callable<Integer> {
     private static final String RANDOM_FAULTS = "random-faults";
+    private static final String ROLLING_UPGRADE = "rolling-upgrade";
 
     @Spec
     private CommandSpec spec;
@@ -32,7 +34,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "NAME",
             description =
-                    "mass-view-change, recovery-under-load, split-heal, random-faults, rebalance, overload, full-nodes, catalog-down or node-faults.")
+                    "mass-view-change, recovery-under-load, split-heal, random-faults, rebalance, overload, full-nodes, rolling-upgrade, catalog-down or node-faults.")
     private String name;
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
@@ -50,6 +52,15 @@ public final class ScenarioCommand implements Callable<Integer> {
             description =
                     "For random-faults: gives every group 5 members, and lets two nodes lose their state at once.")
     private boolean twoLosses;
+
+    @Option(
+            names = "--from",
+            paramLabel = "DIR",
+            description = "For rolling-upgrade: an unpacked release or a built checkout of the earlier version.")
+    private @Nullable Path earlierBuildDirectory;
+
+    @Option(names = "--tls", description = "For rolling-upgrade: secures all connections.")
+    private boolean tls;
 
     @Option(
             names = "--rate",
@@ -83,7 +94,19 @@ public final class ScenarioCommand implements Callable<Integer> {
         scenarios.put("node-faults", NodeFaults::new);
         scenarios.put("full-nodes", FullNodes::new);
         scenarios.put("overload", Overload::new);
+        scenarios.put(ROLLING_UPGRADE, this::createRollingUpgrade);
         return scenarios;
+    }
+
+    private Scenario createRollingUpgrade() {
+        if (earlierBuildDirectory == null) {
+            throw new ParameterException(spec.commandLine(), ROLLING_UPGRADE + " needs --from");
+        }
+        try {
+            return new RollingUpgrade(EarlierBuild.openDirectory(earlierBuildDirectory), tls);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ParameterException(spec.commandLine(), "--from: " + e.getMessage(), e);
+        }
     }
 
     private Workload createWorkload(Scenario scenario, ScenarioSize size) {
@@ -106,6 +129,9 @@ public final class ScenarioCommand implements Callable<Integer> {
         if ((duration != null || twoLosses) && !name.equals(RANDOM_FAULTS)) {
             throw new ParameterException(
                     spec.commandLine(), "--duration and --two-losses apply only to " + RANDOM_FAULTS);
+        }
+        if ((earlierBuildDirectory != null || tls) && !name.equals(ROLLING_UPGRADE)) {
+            throw new ParameterException(spec.commandLine(), "--from and --tls apply only to " + ROLLING_UPGRADE);
         }
         if (outputDirectory != null && Files.exists(outputDirectory.resolve("history"))) {
             throw new ParameterException(

@@ -3,9 +3,11 @@ package io.viewstamp.testkit.scenario;
 import io.viewstamp.testkit.bench.CoreAssignment;
 import io.viewstamp.testkit.bench.Report;
 import io.viewstamp.testkit.checker.CheckResult;
+import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.TemporaryDirectory;
 import io.viewstamp.testkit.etcd.ViewstampEtcdDriver;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.LoadSettings;
@@ -53,12 +55,23 @@ final class ScenarioRunner {
 
     /** Fills the report and returns the number of violations. Throws if the run could not be set up or checked. */
     long runScenario(Workload workload) throws IOException, InterruptedException {
+        if (!workload.tls()) {
+            return runScenario(workload, null);
+        }
+        try (TemporaryDirectory directory = new TemporaryDirectory(Path.of("/var/tmp"))) {
+            return runScenario(workload, ClusterCredentials.createDirectory(directory.getPath()));
+        }
+    }
+
+    private long runScenario(Workload workload, @Nullable ClusterCredentials credentials)
+            throws IOException, InterruptedException {
         LOG.info("starting {} nodes", workload.nodeCount());
         CoreAssignment cores = CoreAssignment.assignCores(
                 CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount());
-        try (LocalCluster cluster = LocalCluster.start(createClusterOptions(workload, cores));
+        try (LocalCluster cluster =
+                        LocalCluster.start(createClusterOptions(workload, cores).setCredentials(credentials));
                 ClusterObserver observer = new ClusterObserver(cluster);
-                LoadRun load = new LoadRun(createLoadSettings(workload, cluster, cores))) {
+                LoadRun load = new LoadRun(createLoadSettings(workload, cluster, cores, credentials))) {
             ScenarioRun run = new ScenarioRun(size, seed, cluster, observer, load, report);
             load.createNamespaces();
             observer.waitUntilListed(run.listNamespaces());
@@ -84,13 +97,17 @@ final class ScenarioRunner {
         return options;
     }
 
-    private LoadSettings createLoadSettings(Workload workload, LocalCluster cluster, CoreAssignment cores) {
+    private LoadSettings createLoadSettings(
+            Workload workload, LocalCluster cluster, CoreAssignment cores, @Nullable ClusterCredentials credentials) {
         // The scenarios also run through the etcd API, which has elections only.
         LoadSettings settings = LoadSettings.create(
-                        workload.withField("shard_set_fraction", 0),
+                        scenario.usesShardSets() && !etcdApi ? workload : workload.withField("shard_set_fraction", 0),
                         etcdApi ? ViewstampEtcdDriver.listEndpoints(cluster) : cluster.getEndpoints(),
                         seed)
                 .withJvmOptions(size.choose(List.of(), SMALL_JVM_OPTIONS));
+        if (credentials != null) {
+            settings = settings.withCredentials(credentials);
+        }
         if (cores.isPinned()) {
             settings = cores.pinGenerators(settings);
         }

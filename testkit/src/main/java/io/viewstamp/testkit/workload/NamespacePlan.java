@@ -21,6 +21,8 @@ public record NamespacePlan(
         int shardCount,
         int shardSetSize,
         List<User> users) {
+    /** The name of the shard set in each namespace. */
+    public static final String SHARD_SET = "shards";
 
     /**
      * One worker's part in the namespace.

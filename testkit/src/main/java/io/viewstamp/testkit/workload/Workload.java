@@ -11,6 +11,7 @@ import java.util.List;
  * @param sessionCount a worker uses the namespaces in which it has a session; with 0, it uses all
  * @param shardSetFraction the fraction of each namespace's shards that form one shard set, which all its sessions
  *     join; the others are elections, which have all of {@code leadershipChangesPerMinute}
+ * @param omitInstanceIds joins shard sets without options, as the first release requires
  * @param casFraction the fraction of writes that are compare-and-set; {@code fencedFraction} likewise
  * @param globalKeyRanking ranks all keys in one Zipf distribution and assigns them to namespaces round-robin, which
  *     replaces {@code namespaceZipfExponent}
@@ -36,6 +37,7 @@ public record Workload(
         int sessionTtlMillis,
         int shardCount,
         double shardSetFraction,
+        boolean omitInstanceIds,
         double leadershipChangesPerMinute,
         boolean watches,
         double opsPerSecond,

@@ -1,0 +1,127 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResizeNamespaceRequest;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.protocol.TransferPrimaryRequest;
+import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.server.NodeOptions;
+import io.viewstamp.simulator.control.ScriptedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that gossips feature level 1 stands for the first release. */
+class UpgradeTest extends ScriptedFailureTest {
+    private static final NodeOptions FIRST_RELEASE = NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL);
+
+    @Test
+    void formerPrimaryAtLevelOneRedirectsWatchesInsteadOfStartingReadRounds() {
+        startCluster(FIRST_RELEASE);
+        List<Long> eventRevisions = new ArrayList<>();
+        client.await(
+                client.namespace.watchAsync(KeyRange.prefix("key"), 0, event -> eventRevisions.add(event.revision())));
+        // Otherwise the client would move its watch to the new primary by itself.
+        client.disconnectFrom(backups, 8_000);
+
+        cluster.run(
+                primary,
+                AdminRequest.newBuilder()
+                        .setTransferPrimary(TransferPrimaryRequest.newBuilder()
+                                .setNamespace(ScriptedClient.NAMESPACE)
+                                .setNode(backups.getFirst())));
+        cluster.runForMillis(15_000);
+        long revision = client.put("key", "value");
+        cluster.runForMillis(1_000);
+
+        assertThat(cluster.getNode(primary).countEvents(ProtocolEvent.BACKUP_STARTED_READS))
+                .isZero();
+        assertThat(eventRevisions).containsExactly(revision);
+    }
+
+    @Test
+    void levelWaitsForNodesOutsideTheGroupAndThenExcludesOutdatedOnes() {
+        startMixedCluster();
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.INITIAL);
+
+        restartWithLevel("n5", FeatureLevel.CURRENT);
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.CURRENT);
+
+        restartWithLevel("n5", FeatureLevel.INITIAL);
+        for (AdminRequest.Builder request : List.of(
+                AdminRequest.newBuilder()
+                        .setMoveNamespace(MoveNamespaceRequest.newBuilder()
+                                .setNamespace("orders")
+                                .addAllNodes(List.of("n1", "n2", "n5"))),
+                AdminRequest.newBuilder()
+                        .setResizeNamespace(ResizeNamespaceRequest.newBuilder()
+                                .setNamespace("orders")
+                                .setReplicaCount(5)))) {
+            Failure failure = cluster.await(
+                            cluster.send("n4", Request.newBuilder().setAdmin(request.setTimeoutMillis(30_000))))
+                    .getFailure();
+            assertThat(failure.getCode()).isEqualTo(FailureCode.FAILED_PRECONDITION);
+            assertThat(failure.getMessage()).contains("feature_level=" + FeatureLevel.CURRENT, "upgrade node n5");
+        }
+    }
+
+    @Test
+    void wipedNodeDoesNotRaiseLevelBeforeItKnowsAllNodes() {
+        startMixedCluster();
+        for (String node : List.of("n2", "n3", "n1")) {
+            cluster.getNode(node).restartEmpty();
+            Request.Builder transfer = Request.newBuilder()
+                    .setAdmin(AdminRequest.newBuilder()
+                            .setTimeoutMillis(30_000)
+                            .setTransferPrimary(TransferPrimaryRequest.newBuilder()
+                                    .setNamespace("orders")
+                                    .setNode(node)));
+            cluster.waitUntil(
+                    node + " is the primary",
+                    () -> !cluster.await(cluster.send("n4", transfer)).hasFailure());
+            cluster.runForMillis(10_000);
+            assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.INITIAL);
+        }
+    }
+
+    /** The namespace "orders" is on n1, n2 and n3. Only n5 is outdated. */
+    private void startMixedCluster() {
+        cluster = ScriptedCluster.startInitialized(3, seed);
+        cluster.addNode("n4", List.of("n1"));
+        cluster.addNode("n5", List.of("n1"));
+        restartWithLevel("n5", FeatureLevel.INITIAL);
+        cluster.run(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                                .setNamespace("orders")
+                                .addAllNodes(List.of("n1", "n2", "n3"))));
+        cluster.runForMillis(5_000);
+    }
+
+    private void restartWithLevel(String node, int featureLevel) {
+        cluster.getNode(node).kill();
+        cluster.getNode(node).setFeatureLevel(featureLevel);
+        cluster.getNode(node).start();
+        cluster.runForMillis(5_000);
+    }
+
+    private int getGroupLevel(String namespace) {
+        return cluster.run(
+                        "n1",
+                        AdminRequest.newBuilder()
+                                .setStatus(StatusRequest.newBuilder().setNamespace(namespace)))
+                .getStatus()
+                .getNamespaces(0)
+                .getFeatureLevel();
+    }
+}
