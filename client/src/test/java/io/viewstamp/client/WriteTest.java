@@ -244,4 +244,17 @@ class WriteTest extends ScriptedTest {
                 .containsExactly(
                         FailureCode.OUTCOME_UNKNOWN, FailureCode.OUTCOME_UNKNOWN, FailureCode.PERMISSION_DENIED);
     }
+
+    @Test
+    void refusalOfAHedgedWriteIsUnknownWhileItsFirstAttemptIsOpen() {
+        CompletableFuture<Long> write =
+                namespace.withTimeout(Duration.ofSeconds(1)).putAsync("key", "value");
+        assertThat(a.takeWrites()).hasSize(1);
+        loop.advanceMillis(500);
+        b.takeWrites()
+                .get(0)
+                .reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED).setRetryDelayMillis(1000));
+        loop.advanceMillis(600);
+        assertThat(getError(write)).isInstanceOf(OutcomeUnknownException.class);
+    }
 }

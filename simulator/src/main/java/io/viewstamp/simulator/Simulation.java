@@ -6,6 +6,7 @@ import io.viewstamp.simulator.cluster.FaultInjector;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;
+import io.viewstamp.simulator.workload.ProbeClient;
 import io.viewstamp.simulator.workload.Workload;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
+    private static final long MAX_RETRANSMISSION_NANOS = 7 * Scheduler.SECOND;
+
+    /** Three times the longest postponement of an expiry, toward which pauses and view changes count only in part. */
+    private static final long BACKLOG_NANOS = 180 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -93,6 +98,9 @@ public final class Simulation {
 
         workload.resetProgress();
         awaitProgress("recovery", workload::listMissingRecovery);
+        if (Randomness.drawPercent(random, 1)) {
+            checkTimeBounds();
+        }
         if (Randomness.drawPercent(random, 10)) {
             checkReturnAfterDeclaredLoss();
         }
@@ -125,6 +133,25 @@ public final class Simulation {
         workload.startFinalReads();
         awaitProgress("final reads", () -> majorityLost.getAsBoolean() ? List.of() : workload.listMissingReads());
         return !majorityLost.getAsBoolean();
+    }
+
+    /** A pipeline leaves a silent member, and a backlog postpones expiry by a minute in total despite view changes. */
+    private void checkTimeBounds() {
+        scheduler.printTrace("PHASE time bounds");
+        scheduler.incrementCounter("check.time_bounds");
+        String namespace = Randomness.drawElement(random, workload.getNamespaces());
+        long groupId = workload.getGroupId(namespace);
+        scheduler.runFor(MAX_RETRANSMISSION_NANOS);
+        ProbeClient probe = new ProbeClient(cluster, namespace, random.split());
+        probe.checkWritesLeaveSilentPrimary(groupId);
+
+        long sessionId = probe.abandonSession();
+        faults.runWithBacklog(groupId, BACKLOG_NANOS);
+        if (new ProbeClient(cluster, namespace, random.split()).hasSession(sessionId)) {
+            throw new AssertionError("session_id=" + sessionId + " of a dead client has not expired in " + namespace);
+        }
+        workload.resetProgress();
+        awaitProgress("end of the backlog", workload::listMissingRecovery);
     }
 
     /** A node that was declared lost returns with its state. It must not vote with that state, and must recover. */

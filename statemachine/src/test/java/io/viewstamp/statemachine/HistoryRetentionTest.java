@@ -202,4 +202,18 @@ class HistoryRetentionTest {
         assertThat(group.openStream(watch("k", "l", revision)).getEvents()).hasSize(KEY_COUNT);
         assertHistoryIsUnpinnedAfter(10_000);
     }
+
+    @Test
+    void pinOfABackupDoesNotChangeItsExecution() throws IOException {
+        TestGroup small = TestGroup.createActive(new NamespaceOptions(16_000, 120_000, 10, 10_000, 10_000), 0);
+        small.backup
+                .getHistoryPins()
+                .setMemberPin("reader", small.execute(put("key", "")).getRevision(), 60_000);
+        for (int index = 0; index < 100; index++) {
+            small.execute(put("key", "v".repeat(1000)));
+        }
+        small.advanceTime(1000);
+        assertThat(small.backup.getInfo().getCompactRevision()).isGreaterThan(2);
+        small.restoreBackup();
+    }
 }

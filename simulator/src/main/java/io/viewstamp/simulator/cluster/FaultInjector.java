@@ -164,6 +164,20 @@ public final class FaultInjector {
         }
     }
 
+    /** Runs the simulation while all nodes keep pausing briefly, and the group's primary is killed at times. */
+    public void runWithBacklog(long groupId, long durationNanos) {
+        long endNanos = scheduler.getNowNanos() + durationNanos;
+        while (scheduler.getNowNanos() < endNanos) {
+            if (drawPercent(random, 2)) {
+                cluster.getMonitor()
+                        .listServingNodes(groupId)
+                        .forEach(node -> injectFault(Fault.KILL, getMachine(node), drawMillisAsNanos(random, 20, 500)));
+            }
+            cluster.getMachines().forEach(machine -> injectFault(Fault.PAUSE, machine, 130 * Scheduler.MILLISECOND));
+            scheduler.runFor(300 * Scheduler.MILLISECOND);
+        }
+    }
+
     /** Stops injecting, and returns how long the current faults still last. */
     public long stop() {
         active = false;

@@ -1,0 +1,67 @@
+package io.viewstamp.simulator.workload;
+
+import io.viewstamp.client.Namespace;
+import io.viewstamp.simulator.cluster.Cluster;
+import io.viewstamp.simulator.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A new client on its own host, which checks the time bounds of a cluster that has recovered from its faults. */
+public final class ProbeClient {
+    private static final String HOST = "probe";
+    private static final Duration TIMEOUT = Duration.ofSeconds(40);
+
+    /** Below the time after which the client closes a silent connection. */
+    private static final long MAX_WRITE_LAG_NANOS = 2500 * Scheduler.MILLISECOND;
+
+    private final Cluster cluster;
+    private final ClientProcess process;
+    private final Namespace namespace;
+
+    public ProbeClient(Cluster cluster, String namespaceName, SplittableRandom random) {
+        this.cluster = cluster;
+        process = new ClientProcess(cluster, HOST, TIMEOUT, random);
+        namespace = process.client.getNamespace(namespaceName);
+    }
+
+    /** Cuts this client off from the primary. Its writes must continue on a backup, as its reads do. */
+    public void checkWritesLeaveSilentPrimary(long groupId) {
+        awaitSuccess(() -> namespace.deleteAsync(HOST));
+        for (String primary : cluster.getMonitor().listServingNodes(groupId)) {
+            cluster.getNetwork().blockLink(HOST, primary, 2 * MAX_WRITE_LAG_NANOS);
+        }
+        List<? extends CompletableFuture<?>> writes = Stream.generate(() -> namespace.deleteAsync(HOST))
+                .limit(process.random.nextInt(1, 10))
+                .toList();
+        awaitSuccess(() -> namespace.getAsync(HOST));
+        if (!process.scheduler.runUntil(
+                () -> writes.stream().allMatch(CompletableFuture::isDone), MAX_WRITE_LAG_NANOS)) {
+            throw new AssertionError("writes to " + namespace.getName() + " wait for a member that reads have left");
+        }
+    }
+
+    /** Opens a session, ends the process, and returns the session's id. */
+    public long abandonSession() {
+        long sessionId = awaitSuccess(() -> namespace.openSessionAsync(Duration.ofSeconds(4)))
+                .getId();
+        process.process.terminate(false);
+        return sessionId;
+    }
+
+    public boolean hasSession(long sessionId) {
+        return awaitSuccess(namespace::listSessionsAsync).stream().anyMatch(session -> session.id() == sessionId);
+    }
+
+    private <T> T awaitSuccess(Supplier<CompletableFuture<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        process.retryCall(call, result::complete);
+        if (!process.scheduler.runUntil(result::isDone, TIMEOUT.toNanos())) {
+            throw new AssertionError("a call to " + namespace.getName() + " did not succeed within " + TIMEOUT);
+        }
+        return result.join();
+    }
+}
