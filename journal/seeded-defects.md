@@ -89,3 +89,42 @@ view below one that had served, and a replaced member that drops its state early
 
 The simulator still cannot see a vote of a superseded incarnation, or a duplicated StartView, which TCP rarely delivers.
 `RandomScheduleTest` and the scripted tests are the evidence for those rules, and a long simulator run is not.
+
+## Serving from any member
+
+20 more defects were put into one throwaway build, each behind a switch. The simulator caught 17. The seeds belong to
+the commits of that day, and show only how rare a detection is.
+
+| Defect | A scripted test that fails | Simulator |
+|---|---|---|
+| A backup accepts a response to its earlier run | `BackupReadTest.responseToAnEarlierRunOfTheBackupConfirmsNothing` | **missed in 700** |
+| A backup reads before it has reached the commit number | `BackupReadTest.backupExecutesUpToThePrimarysCommitNumberFirst` | seed 94 |
+| A backup of five asks only the primary | `BackupReadTest.deposedPrimaryAndOneBackupAreNoQuorumOfFive` | seed 132 |
+| A new primary answers a round before its first commit | `BackupReadTest.newPrimaryRespondsOnlyAfterItsFirstEntryHasCommitted` | seed 45 |
+| An unanswered forward is reported as a refusal | `AnyMemberTest.forwardedWriteThatCommitsUnseenIsNeverReportedAsNotApplied` | seed 10 |
+| "Not applied" ignores an earlier attempt that is still open | `WriteTest.refusalOfAHedgedWriteIsUnknownWhileItsFirstAttemptIsOpen` (new) | seed 31 |
+| The unknown outcome of an earlier attempt is forgotten | `WriteTest.refusalOfAHedgedWriteLeavesTheOutcomeOfItsFirstAttemptUnknown` (new) | seed 106; missed in another 150 |
+| Writes wait for a silent member | `AnyMemberTest.pipelineLeavesAPausedMemberWithoutWaitingForIt` | seed 72 (new check) |
+| A grant stream opens without a read round | `SessionTest.grantStreamOnALaggingBackupWaitsForItsSession` (new) | seed 14 (new check) |
+| Streams have no periodic check | `AnyMemberTest.watchLeavesABackupThatIsCutOffFromThePrimary` | seed 13 |
+| A read round has no timeout | the same | seed 12 |
+| A forwarded caller counts as a node | `AnyMemberTest.forwardedLifecycleCommandDoesNotCountAsANodes` | seed 3 (new request) |
+| A backup does not report its backlog | `AnyMemberTest.backlogOfABackupPostponesExpiryUntilItEnds` (new) | **not run: no check** |
+| Each view change restarts the 60 s | `SessionTest.backlogPostponesExpiryForAMinuteInTotalDespiteViewChanges` | seed 72 (new check) |
+| The renewal of a marked session is not logged | `SessionTest.noSessionEndsBeforeTheDeadlineOfAnAcknowledgedRenewal` | seed 1 (new check) |
+| A refusal for memory is not logged | `WriteAdmissionTest.refusalConsumesItsNumberAndSurvivesAViewChange` | seed 72 |
+| A backup's own pin skips a compaction | `HistoryRetentionTest.pinOfABackupDoesNotChangeItsExecution` (new) | seed 65 |
+| The feature level rises although a member lacks it | `AnyMemberTest.watchLeavesAFormerPrimaryWhileAMemberRunsTheFirstRelease` (new) | seed 3 (new check) |
+| A node below the group's level becomes a learner | `PeerLevelsTest.nodeBelowTheLevelOfTheGroupIsIgnored` (new) | seed 43 (new check) |
+| A field above the group's level reaches the log | `LevelOneCompatibilityTest.optionsAndOperationsAreRefusedBeforeTheLog` | **not run: no check** |
+
+Only scripted tests cover three of them. The first needs a response that outlives its connection; `RandomScheduleTest`, which
+delays single messages, does catch it. A missing backlog report makes a session expire on time, which no history check can
+call wrong. And a simulated node of the first release only announces level 1 and runs the current code, so it cannot diverge.
+
+The first 150 runs with such nodes found a real defect nine times: at level 1 a former primary kept its streams, and sent
+read rounds to a primary that could not decode them. It now ends its reads when it stops serving.
+
+The first bound on a postponed expiry, 120 s with nodes paused for 62% of the time, was wrong: it failed 10 of 200 correct
+runs, because the serving clock omits part of each pause. The four that were examined expired after 125-135 s. It is now 180 s with
+43% of pauses, which passed 300 of 300, and still catches its defect.

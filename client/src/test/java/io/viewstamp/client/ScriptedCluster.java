@@ -48,7 +48,7 @@ final class ScriptedCluster implements Transport {
     /** While true, the primary acknowledges renewals by itself. */
     boolean renewsSessions = true;
 
-    private long nextClientId = 100;
+    long nextClientId = 100;
 
     /** A request with the means to answer it. Answering runs the client until it is idle. */
     record Exchange(Request request, Link link, VirtualLoop loop) {

@@ -62,8 +62,8 @@ abstract class ScriptedTest {
         a.takeCommand(body);
         failOverToB();
         b.takeCommand(body).reject(FailureCode.CLIENT_EVICTED);
-        loop.advanceMillis(10);
         b.takeCommand(Command.BodyCase.UNREGISTER_CLIENT).respondWithRevision(1);
+        loop.advanceMillis(10);
         b.takeCommand(body).reject(FailureCode.QUOTA_EXCEEDED);
     }
 }

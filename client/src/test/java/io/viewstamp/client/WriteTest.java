@@ -98,7 +98,6 @@ class WriteTest extends ScriptedTest {
         assertThat(getError(uncertain)).isInstanceOf(OutcomeUnknownException.class);
 
         CompletableFuture<Long> next = namespace.putAsync("next", "value");
-        loop.advanceMillis(10);
         Exchange unregistration = b.takeCommand(Command.BodyCase.UNREGISTER_CLIENT);
         assertThat(unregistration.request().getWrite().getClientId()).isEqualTo(oldClientId);
         assertThat(unregistration.request().getWrite().getLowestPendingNumber()).isEqualTo(2);
@@ -115,7 +114,6 @@ class WriteTest extends ScriptedTest {
     void evictionOfFirstAttemptsIsInvisible() {
         List<CompletableFuture<Long>> futures = startPuts(2);
         a.takeWrites().get(0).reject(FailureCode.CLIENT_EVICTED);
-        loop.advanceMillis(10);
         a.takeCommand(Command.BodyCase.UNREGISTER_CLIENT).reject(FailureCode.CLIENT_EVICTED);
         loop.advanceMillis(20);
         a.takeWrites().get(0).respondWithRevision(5);
@@ -256,5 +254,18 @@ class WriteTest extends ScriptedTest {
                 .reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED).setRetryDelayMillis(1000));
         loop.advanceMillis(600);
         assertThat(getError(write)).isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    @Test
+    void writeFollowsItsRegistrationAtOnceHoweverOftenTheClientWasEvicted() {
+        startPuts(1);
+        for (int evictionCount = 0; evictionCount < 10; evictionCount++) {
+            a.takeCommand(Command.BodyCase.PUT).reject(FailureCode.CLIENT_EVICTED);
+            long nextClientId = cluster.nextClientId;
+            a.takeCommand(Command.BodyCase.UNREGISTER_CLIENT).reject(FailureCode.CLIENT_EVICTED);
+            for (int millis = 0; millis <= 500 && cluster.nextClientId == nextClientId; millis++) {
+                loop.advanceMillis(1);
+            }
+        }
     }
 }

@@ -207,10 +207,7 @@ public final class NamespaceChannel {
         if (core.isClosed()) {
             return;
         }
-        // An id that waited for the end of a pause could be evicted before each of its first writes.
-        if (calls.writes.needsRegistration()
-                && !registering
-                && !calls.writes.getQueue().isPaused(core, nowNanos)) {
+        if (calls.writes.needsRegistration(core, nowNanos) && !registering) {
             enqueueRegistration(nowNanos);
         }
         boolean hedging = selector.hasLateCalls(nowNanos);

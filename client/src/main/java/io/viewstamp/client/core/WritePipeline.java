@@ -63,8 +63,9 @@ final class WritePipeline {
         return queue;
     }
 
-    boolean needsRegistration() {
-        return clientId == 0 && !queue.isEmpty();
+    /** A registration waits for the end of a pause, during which a full client table would evict the new id again. */
+    boolean needsRegistration(ClientCore core, long nowNanos) {
+        return clientId == 0 && !queue.isEmpty() && (pendingUnregistration != null || !queue.isPaused(core, nowNanos));
     }
 
     /** {@code newClientId} is 0 in the answer to an unregistration. */
