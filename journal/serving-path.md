@@ -53,7 +53,8 @@ its socket buffers, so it adds the lateness of its last timer. One class, `Conge
 
 One window for both, driven by the node's whole delay, was rejected on paper: a disk with 150 ms syncs would hold a busy client to
 16 writes per sync. The server keeps a quantum per group and iteration, with four free requests per connection, because
-[overload.md](overload.md) measured those two effects. Shares per group, allowances and `WriteGate` are gone.
+[overload.md](overload.md) measured those two effects. Allowances and `WriteGate` are gone. Shares per group were removed too, and
+came back when a test showed that the many callers of one group could get every request of another refused.
 
 ## Detection
 
