@@ -43,6 +43,10 @@ collections in 85 s, with pauses of up to 124 ms on a loaded machine. The alert 
 - A member that had no room for a checkpoint kept asking, which kept that checkpoint pinned, so it was never offered the small one
   that followed a deletion. An unused offer now expires.
 - The etcd API counted a range that it was still assembling as unread, and closed healthy clients as stalled.
+- The scenario's native reads were never refused, because the Java client retries `OVERLOADED`. It now also sends a burst from plain
+  sockets, and requires refusals that name a budget.
+- The etcd API put the budget in the description of a refused write, where clients expect etcd's text. It is now only in the trailer.
+- Forced recovery held a serialized and a loaded copy of a replica, with no reservation. It now frees the first while it loads the second.
 - The first form of the scenario used automatic placement. With zones of 2, 2 and 1 nodes, the single node was in every group and
   the only one to fill.
 
@@ -50,6 +54,6 @@ collections in 85 s, with pauses of up to 124 ms on a loaded machine. The alert 
 
 - Client registrations and the cached results of deletions are accounted but never refused, because deletions need them. Their limits
   per namespace bound them.
-- Forced recovery copies a replica's state without a reservation.
+- Forced recovery reserves the size of the survivor's executed state, not what its uncommitted commands add.
 - The balancer does not move replicas away from a full node that is no heavier than the others.
 - The queues between nodes keep their own limit per connection. Write and download windows keep them short on a full node.

@@ -43,6 +43,7 @@ public final class MemoryLedger {
     private final NodeBudget budget;
     private final Map<Long, ReplicaAccount> accounts = new HashMap<>();
     private final Map<Long, Reservation> reservations = new HashMap<>();
+    private final Map<Long, Long> copyBytesById = new HashMap<>();
     private final Map<String, MemberCapacity> members = new ConcurrentHashMap<>();
 
     private volatile DiskSpace disk = DiskSpace.UNLIMITED;
@@ -130,6 +131,27 @@ public final class MemoryLedger {
         return current.usage().getTotalBytes() + bytes <= current.getLimitBytes();
     }
 
+    /**
+     * Reserves memory for a private copy of the state of {@code groupId}, until {@link #releaseCopy}. Returns the refusal,
+     * or null.
+     */
+    public synchronized @Nullable String reserveCopy(long copyId, long groupId, long nowNanos) {
+        update(nowNanos);
+        ReplicaAccount account = accounts.get(groupId);
+        long bytes = account == null ? 0 : account.usage.getSnapshotBytes();
+        if (bytes > Math.min(plan.getLimitBytes() - plan.getUsedBytes(), plan.getSpareBytes())) {
+            return ResourceBudget.describeRefusal(MEMORY, nodeName, plan.getUsedBytes(), plan.getLimitBytes())
+                    + ", required=" + bytes;
+        }
+        copyBytesById.put(copyId, bytes);
+        update(nowNanos);
+        return null;
+    }
+
+    public synchronized void releaseCopy(long copyId) {
+        copyBytesById.remove(copyId);
+    }
+
     private boolean tryReserve(long groupId, long bytes, long freeBytes, long nowNanos) {
         ReplicaAccount account = accounts.get(groupId);
         Reservation previous = reservations.get(groupId);
@@ -181,6 +203,9 @@ public final class MemoryLedger {
             ReplicaAccount account = accounts.get(entry.getKey());
             otherBytes +=
                     Math.max(0, entry.getValue().bytes() - (account == null ? 0 : account.usage.getSnapshotBytes()));
+        }
+        for (long copyBytes : copyBytesById.values()) {
+            otherBytes += copyBytes;
         }
         ReplicaUsage sum = new ReplicaUsage(otherBytes, 0, 0);
         for (ReplicaAccount account : accounts.values()) {

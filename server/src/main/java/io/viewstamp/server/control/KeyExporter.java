@@ -22,7 +22,12 @@ final class KeyExporter {
 
     private static final class Export {
         final CompletableFuture<Optional<GroupService>> state = new CompletableFuture<>();
+        final long groupId;
         int pageCount;
+
+        Export(long groupId) {
+            this.groupId = groupId;
+        }
     }
 
     KeyExporter(ControlContext context) {
@@ -46,17 +51,28 @@ final class KeyExporter {
                             () -> createFailure("has no loaded replica of group " + request.getGroupId()))
                     .exportKeys(request.getFromKey(), PAGE_BYTES);
             if (page.isEmpty()) {
-                exportsByTargetId.remove(targetId);
+                releaseExport(targetId);
             }
             return ImportRequest.newBuilder().addAllKeyValues(page).build();
         });
     }
 
     private void startExport(ExportKeys request) {
+        // A group has one recovery at a time, so an export for another target has been aborted.
+        Map.copyOf(exportsByTargetId).forEach((targetId, previous) -> {
+            if (previous.groupId == request.getGroupId()) {
+                releaseExport(targetId);
+            }
+        });
         if (exportsByTargetId.size() >= MAX_EXPORTS) {
             throw createFailure("already has " + MAX_EXPORTS + " exports in progress");
         }
-        Export export = new Export();
+        String shortage = context.dataPlane().getLedger().reserveCopy(request.getTargetGroupId(), request.getGroupId(), context.dataPlane().getNanoTime());
+        if (shortage != null) {
+            throw new ControlException(FailureCode.QUOTA_EXCEEDED, "forced recovery cannot copy the surviving replica: " + shortage
+                + "; delete keys of other namespaces, or restart the node with a larger -Xmx");
+        }
+        Export export = new Export(request.getGroupId());
         exportsByTargetId.put(request.getTargetGroupId(), export);
         context.dataPlane().copyState(request.getGroupId(), state -> export.state.complete(Optional.ofNullable(state)));
     }
@@ -64,7 +80,15 @@ final class KeyExporter {
     private void releaseIfIdle(long targetId, int pageCount) {
         Export export = exportsByTargetId.get(targetId);
         if (export != null && export.pageCount == pageCount) {
-            exportsByTargetId.remove(targetId);
+            releaseExport(targetId);
+        }
+    }
+
+    /** A copy that is still being built keeps its reservation until it is complete. */
+    private void releaseExport(long targetId) {
+        Export export = exportsByTargetId.remove(targetId);
+        if (export != null) {
+            var _ = export.state.thenRun(() -> context.dataPlane().getLedger().releaseCopy(targetId));
         }
     }
 

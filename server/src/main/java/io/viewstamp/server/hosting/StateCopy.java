@@ -1,6 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.Snapshot;
 import java.io.IOException;
@@ -33,10 +32,10 @@ final class StateCopy {
     }
 
     private static @Nullable GroupService build(HostedGroup group, Snapshot snapshot, Map<Long, byte[]> commands) {
-        try (ByteString.Output content = ByteString.newOutput()) {
+        try {
+            ChunkQueue content = new ChunkQueue();
             snapshot.writeTo(content);
-            GroupService copy =
-                    group.getState().loadService(content.toByteString().newInput());
+            GroupService copy = group.getState().loadService(content.openInput());
             commands.forEach((opNumber, command) -> {
                 boolean isApplied = false;
                 while (!isApplied) {

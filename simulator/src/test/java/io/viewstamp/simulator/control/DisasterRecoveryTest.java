@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.control;
 
+import io.viewstamp.server.budget.ResourceLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -384,5 +385,33 @@ class DisasterRecoveryTest {
                         .setNamespace(namespace)
                         .setGroupId(groupId)
                         .setBackupRevision(backup.getRevision()));
+    }
+
+    @Test
+    void forcedRecoveryIsRefusedUntilTheSurvivorHasMemoryForACopy() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
+        long oldGroupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6")).getRoute().getGroupId();
+        String value = "v".repeat(100_000);
+        IntStream.range(0, 20).forEach(index -> cluster.put(oldGroupId, "key" + index, value));
+        cluster.runForMillis(2_000);
+        cluster.restartWithLimits(new ResourceLimits(4 << 20, 1 << 24, 1 << 24, 1000), List.of("n6"));
+        cluster.waitUntilHealthy("default", "orders");
+        cluster.getNode("n4").kill();
+        cluster.getNode("n5").kill();
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.QUOTA_EXCEEDED))
+                .contains("cannot copy", "node n6", "memory_bytes");
+
+        cluster.restartWithLimits(new ResourceLimits(32 << 20, 1 << 24, 1 << 24, 1000), List.of("n6"));
+        cluster.runForMillis(10_000);
+        long groupId = cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        assertThat(cluster.getValues(groupId, "key19")).containsExactly(value);
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getStatus("n1").getNodes(5).getResourcesList())
+                .filteredOn(usage -> usage.getResource().equals("memory_bytes"))
+                .singleElement()
+                .satisfies(usage -> assertThat(usage.getUsed()).as("at most one replica").isLessThan(3_000_000));
     }
 }

@@ -1,5 +1,12 @@
 package io.viewstamp.testkit.scenario;
 
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
+import java.nio.charset.StandardCharsets;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.Metadata;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.QuotaExceededException;
@@ -46,6 +53,7 @@ final class FullNodes implements Scenario {
     private static final int BATCH_BYTES = 1 << 20;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+    private static final Metadata.Key<byte[]> CAUSE_TRAILER = Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER);
     private static final Pattern REFUSAL =
             Pattern.compile("node n\\d has exhausted its budget of \\w+: used=\\d+, limit=\\d+");
 
@@ -106,11 +114,14 @@ final class FullNodes implements Scenario {
         long filledBytes = fillNodes(run);
         run.report.addField("filled_bytes", filledBytes);
 
+        checkEtcdRefusal(run);
+
         List<LocalNode> nodes = run.shuffleCopy(run.cluster.getNodes());
         LocalNode deadNode = nodes.removeFirst();
         LOG.info("kill of {}", deadNode);
         deadNode.kill();
         sendLargeReads(run, nodes);
+        exhaustReadBuffers(run);
         ClusterStatus degraded = run.cluster.waitForStatus(
                 "a group to report that no node has room", status -> countBlockedRepairs(status) > 0);
         run.report.addField("blocked_repair_count", countBlockedRepairs(degraded));
@@ -195,6 +206,45 @@ final class FullNodes implements Scenario {
                 return Objects.requireNonNullElse(e.getCause(), e);
             }
         }
+    }
+
+    private static void checkEtcdRefusal(ScenarioRun run) {
+        try (EtcdClient etcd = new EtcdClient(run.cluster.getEtcdEndpoints().getFirst(), NAMESPACES.getFirst())) {
+            Etcd.PutRequest.Builder put = Etcd.PutRequest.newBuilder().setValue(ByteString.copyFrom(new byte[BATCH_BYTES / 4]));
+            for (int index = 0; ; index++) {
+                etcd.callAsync(EtcdMethods.PUT, put.setKey(ByteString.copyFromUtf8("kz" + index)).build()).join();
+            }
+        } catch (CompletionException e) {
+            Metadata trailers = Status.trailersFromThrowable(e);
+            byte[] causeBytes = trailers == null ? null : trailers.get(CAUSE_TRAILER);
+            String cause = causeBytes == null ? "" : new String(causeBytes, StandardCharsets.UTF_8);
+            Status status = Status.fromThrowable(e);
+            run.checks.check(
+                    status.getCode() == Status.Code.RESOURCE_EXHAUSTED
+                            && Objects.equals(status.getDescription(), "etcdserver: mvcc: database space exceeded")
+                            && REFUSAL.matcher(cause).find(),
+                    "a refused etcd write lacks etcd's description or the budget in its trailer: " + status + ", trailer=" + cause);
+        }
+    }
+
+    /** The Java client limits its open reads and retries refused ones, so only plain sockets can observe a refusal. */
+    private static void exhaustReadBuffers(ScenarioRun run) {
+        String name = NAMESPACES.getFirst();
+        long groupId = run.cluster.getStatus().getNamespacesList().stream()
+                .filter(group -> group.getName().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .getGroupId();
+        Request read = Request.newBuilder()
+                .setGroupId(groupId)
+                .setRange(RangeRequest.newBuilder().setKey(ALL_KEYS.start()).setRangeEnd(ALL_KEYS.end()).setLimit(BATCH_BYTES / VALUE_BYTES[0]))
+                .build();
+        AtomicLong refusedCount = new AtomicLong();
+        Polling.waitUntil("a buffer budget to refuse a native read", TIMEOUT, () -> {
+            List<String> failures = ReadBurst.collectFailures(run.cluster.findPrimary(name).getAddress(), read, run.size.choose(100, 20));
+            return refusedCount.addAndGet(failures.stream().filter(REFUSAL.asPredicate()).count()) > 0;
+        });
+        run.report.addField("burst_refused_read_count", refusedCount.get());
     }
 
     private static void sendLargeReads(ScenarioRun run, List<LocalNode> liveNodes) {

@@ -80,6 +80,13 @@ class MonitoringTest {
                         line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1))));
     }
 
+    /** A request counts on the node that the client sent it to, which can be any member. */
+    private static Map<String, Double> sumSeries() {
+        return cluster.getNodes().stream()
+                .flatMap(node -> scrapeSeries(node).entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Double::sum));
+    }
+
     private static void waitForValue(LocalNode node, String series, double expected) {
         Polling.waitUntil(
                 series + " to be " + expected, TIMEOUT, () -> scrapeSeries(node).get(series) == expected);
@@ -100,8 +107,7 @@ class MonitoringTest {
 
     @Test
     void countsRequestsWithoutAddingSeries() {
-        LocalNode primary = cluster.findPrimary("default");
-        Map<String, Double> before = scrapeSeries(primary);
+        Map<String, Double> before = sumSeries();
         cluster.getAdmin().createNamespace("counted", 3);
         Namespace namespace = cluster.getClient().getNamespace("default");
         for (int index = 0; index < 20; index++) {
@@ -109,7 +115,7 @@ class MonitoringTest {
         }
         assertThat(namespace.getShardSetAsync("")).failsWithin(TIMEOUT);
 
-        Map<String, Double> after = scrapeSeries(primary);
+        Map<String, Double> after = sumSeries();
         List.of(before, after).forEach(values -> values.keySet().removeIf(series -> series.startsWith(RATE_METRIC)));
         assertThat(after.keySet()).isEqualTo(before.keySet());
         Map.of(
