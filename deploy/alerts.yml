@@ -46,7 +46,8 @@ groups:
           summary: "{{ $labels.instance }} has a replica that is not caught up. Its status page names it."
       - alert: ViewstampFrequentViewChanges
         # One failover raises the counter in one minute only, however many groups it affects.
-        expr: sum_over_time((increase(viewstamp_view_changes_total[1m]) > bool 0)[15m:1m]) > 5
+        # increase() would need two samples within that minute, and the default scrape interval gives one.
+        expr: sum_over_time((viewstamp_view_changes_total > bool viewstamp_view_changes_total offset 1m)[15m:1m]) > 5
         labels: {severity: warning}
         annotations:
           summary: Primaries keep changing on {{ $labels.instance }}. Check the network, the disks and GC pauses.

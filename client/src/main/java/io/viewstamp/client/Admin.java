@@ -86,6 +86,9 @@ public interface Admin {
                         .setReplicaCount(replicaCount)));
     }
 
+    /** A {@code quotaBytes} below the stored bytes deletes nothing, and refuses the writes that add to them. */
+    void setQuota(String namespace, long quotaBytes);
+
     default void moveNamespace(String namespace, List<String> nodes) {
         call(AdminRequest.newBuilder()
                 .setMoveNamespace(MoveNamespaceRequest.newBuilder()

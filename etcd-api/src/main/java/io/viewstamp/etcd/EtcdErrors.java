@@ -79,7 +79,9 @@ final class EtcdErrors {
     static Status toStatus(Failure failure) {
         String message = failure.getMessage();
         // Clients match etcd's descriptions of these two codes, so only the trailer names the budget.
-        if (failure.getCode() != FailureCode.OUTCOME_UNKNOWN && failure.getCode() != FailureCode.QUOTA_EXCEEDED && ResourceBudget.isRefusal(message)) {
+        if (failure.getCode() != FailureCode.OUTCOME_UNKNOWN
+                && failure.getCode() != FailureCode.QUOTA_EXCEEDED
+                && ResourceBudget.isRefusal(message)) {
             return Status.RESOURCE_EXHAUSTED.withDescription(message);
         }
         if (isGrantDelay(failure)) {

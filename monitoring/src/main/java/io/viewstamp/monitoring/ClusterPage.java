@@ -6,6 +6,7 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -17,26 +18,48 @@ final class ClusterPage {
     private static final Comparator<String> NODE_ORDER =
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
+    /** By the value of the parameter {@code sort}. Unhealthy groups are first unless one is given. */
+    private static final Map<String, Comparator<NamespaceStatus>> GROUP_ORDERS = Map.of(
+            "name", Comparator.comparing(NamespaceStatus::getName),
+            "size", Comparator.comparingLong(group -> -Usage.ofQuota(group).used()),
+            "quota", Comparator.comparingDouble(group -> -Usage.ofQuota(group).getPercent()),
+            "rate", Comparator.comparingLong(group -> -getRequestRate(group)));
+
+    private static final Comparator<NamespaceStatus> HEALTH_ORDER = Comparator.comparing(NamespaceStatus::getServing)
+            .thenComparing(ClusterPage::isHealthy)
+            .thenComparing(group -> !Usage.ofQuota(group).isHigh());
+
     private ClusterPage() {}
 
-    static String renderPage(ClusterStatus status, List<String> readinessProblems) {
+    static String renderPage(ClusterStatus status, List<String> readinessProblems, String sortKey) {
         List<Problem> problems = Problem.listProblems(status);
         List<NamespaceStatus> groups = Problem.listGroups(status);
-        Html html = new Html(
-                "Viewstamp: " + (problems.isEmpty() ? "healthy" : Html.formatCount(problems.size(), "problem")));
+        Html html =
+                new Html("Viewstamp: " + (problems.isEmpty() ? "healthy" : Html.formatCount(problems.size(), "problem"))
+                        + " at " + DataAge.formatCurrentTime());
         html.append(
                 "<h1>Viewstamp</h1><p class='note'>{} of {} alive · {} of {} serving · as seen by {}, which is {} ·"
                         + " <a href='metrics'>metrics</a></p>",
                 status.getNodesList().stream()
-                        .filter(node -> node.getState().equals("alive"))
+                        .filter(node -> node.getState().equals("alive")
+                                || node.getState().equals("draining"))
                         .count(),
-                Html.formatCount(status.getNodesCount(), "node"),
+                Html.formatCount(
+                        status.getNodesList().stream()
+                                .filter(node -> !node.getState().equals("removed"))
+                                .count(),
+                        "node"),
                 status.getNamespacesList().stream()
                         .filter(NamespaceStatus::getServing)
                         .count(),
-                Html.formatCount(status.getNamespacesCount(), "namespace"),
+                Html.formatCount(
+                        status.getNamespacesList().stream()
+                                .filter(group -> !group.getDeleting())
+                                .count(),
+                        "namespace"),
                 status.getReportingNode(),
                 readinessProblems.isEmpty() ? "ready" : "not ready: " + readinessProblems.getFirst());
+        DataAge.appendTo(html, status, "");
         if (problems.isEmpty()) {
             html.append(
                     "<div class='problem good'><strong>All groups serve, and all members are normal</strong></div>");
@@ -48,7 +71,7 @@ final class ClusterPage {
             html.append("</details>");
         }
         appendNodes(html, status.getNodesList());
-        appendGroups(html, groups, status.getCatalog());
+        appendGroups(html, groups, status.getCatalog(), sortKey);
         return html.finishPage();
     }
 
@@ -66,7 +89,8 @@ final class ClusterPage {
     private static void appendZone(Html html, String zone, List<NodeStatus> nodes) {
         html.append(
                 "<div class='scroll'><table><caption>{}</caption><tr><th>Node<th>State<th>Address"
-                        + "<th class='number'>Replicas<th class='number'>Primaries",
+                        + "<th class='number'>Replicas<th class='number'>Primaries"
+                        + "<th class='number'>Memory<th class='number'>Disk<th class='number'>Connections",
                 zone.isEmpty() ? "No zone" : "Zone " + zone);
         for (NodeStatus node : nodes) {
             String severity = switch (node.getState()) {
@@ -75,45 +99,69 @@ final class ClusterPage {
                 case "removed" -> "note";
                 default -> "warning";
             };
+            html.append("<tr class='{}'><td><span class='name'>", severity);
+            if (node.getHttpAddress().isEmpty()) {
+                html.append("{}", node.getName());
+            } else {
+                html.append("<a href='//{}/'>{}</a>", node.getHttpAddress(), node.getName());
+            }
             html.append(
-                    "<tr class='{}'><td>{}<td>{}<td>{}<td class='number'>{}<td class='number'>{}",
-                    severity,
-                    node.getName(),
+                    "</span><td>{}<td><span class='name'>{}</span><td class='number'>{}<td class='number'>{}",
                     node.getState(),
                     node.getAddress(),
                     node.getReplicaCount(),
                     node.getPrimaryCount());
+            Usage.NODE_RESOURCES.forEach(
+                    resource -> Usage.ofBudget(node, resource).appendCell(html, resource.endsWith("_bytes")));
         }
         html.append("</table></div>");
     }
 
-    private static void appendGroups(Html html, List<NamespaceStatus> groups, NamespaceStatus catalog) {
-        html.append("<h2>Groups</h2><div class='scroll'><table><tr><th>Namespace<th>State"
-                + "<th>Members (<b>primary</b>)<th class='number'>Epoch<th class='number'>View"
-                + "<th class='number'>Size<th>Group id");
-        List<NamespaceStatus> ordered = groups.stream()
-                .sorted(Comparator.comparing(NamespaceStatus::getServing).thenComparing(ClusterPage::isHealthy))
-                .toList();
-        for (NamespaceStatus group : ordered) {
+    private static void appendGroups(Html html, List<NamespaceStatus> groups, NamespaceStatus catalog, String sortKey) {
+        html.append("<h2>Groups</h2><div class='scroll'><table><tr><th><a href='?sort=name'>Namespace</a>"
+                + "<th><a href='./'>State</a><th>Members (<b>primary</b>)"
+                + "<th class='number'><a href='?sort=size'>Size</a><th class='number'><a href='?sort=quota'>Quota</a>"
+                + "<th class='number'><a href='?sort=rate'>Requests/s</a>"
+                + "<th class='number'>Epoch<th class='number'>View<th>Group id");
+        for (NamespaceStatus group : groups.stream()
+                .sorted(GROUP_ORDERS.getOrDefault(sortKey, HEALTH_ORDER))
+                .toList()) {
             if (group.equals(catalog)) {
                 html.append("<tr><td>{}", group.getName());
             } else {
-                html.append("<tr><td><a href='{}'>{}</a>", Html.formatNamespaceLink(group.getName()), group.getName());
+                html.append(
+                        "<tr><td><a class='name' href='{}'>{}</a>",
+                        Html.formatNamespaceLink(group.getName()),
+                        group.getName());
             }
-            if (!group.getServing()) {
-                html.append("<td><span class='tag bad'>not serving</span><td>");
+            if (group.getDeleting()) {
+                html.append("<td>being deleted");
+            } else if (!group.getServing()) {
+                html.append("<td><span class='tag bad'>not serving</span>");
             } else {
-                html.append(isHealthy(group) ? "<td>serving<td>" : "<td><span class='tag warning'>degraded</span><td>");
+                html.append(isHealthy(group) ? "<td>serving" : "<td><span class='tag warning'>degraded</span>");
             }
+            html.append("<td class='text'>");
             group.getMembersList().forEach(member -> appendMember(html, member, group.getPrimary()));
+            Usage quota = Usage.ofQuota(group);
+            html.append("<td class='number'>{}", quota.isKnown() ? Html.formatBytes(quota.used()) : "unknown");
+            quota.appendCell(html, true);
             html.append(
                     "<td class='number'>{}<td class='number'>{}<td class='number'>{}<td class='note'>{}",
+                    getRequestRate(group),
                     group.getEpoch(),
-                    group.getView(),
-                    Html.formatBytes(group.getStoredBytes()),
+                    group.getMembersList().stream()
+                                    .allMatch(member -> member.getStatus().equals("unreachable"))
+                            ? "unknown"
+                            : group.getView(),
                     group.getGroupId());
         }
         html.append("</table></div>");
+    }
+
+    /** Gossip keeps the last rate of a group that has stopped serving. */
+    private static long getRequestRate(NamespaceStatus group) {
+        return group.getServing() ? group.getRequestsPerSecond() : 0;
     }
 
     private static void appendMember(Html html, MemberStatus member, String primary) {

@@ -34,6 +34,13 @@ final class Html {
         }
     }
 
+    /** {@code rootLink} is the relative link to the cluster's page. */
+    static String renderErrorPage(String title, String message, String rootLink) {
+        return new Html(title)
+                .append("<h1><a href='{}'>Viewstamp</a> / {}</h1><p>{}</p>", rootLink, title, message)
+                .finishPage();
+    }
+
     static String renderMessagePage(String title, String message) {
         return new Html(title).append("<h1>{}</h1><p>{}</p>", title, message).finishPage();
     }
@@ -73,6 +80,10 @@ final class Html {
 
     static String formatShardSetLink(String namespace, String shardSet) {
         return formatNamespaceLink(namespace) + "&set=" + URLEncoder.encode(shardSet, UTF_8);
+    }
+
+    static String formatElectionsLink(String namespace, String afterElection) {
+        return formatNamespaceLink(namespace) + "&after=" + URLEncoder.encode(afterElection, UTF_8);
     }
 
     static String formatBytes(long byteCount) {

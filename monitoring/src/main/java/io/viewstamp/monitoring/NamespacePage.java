@@ -1,6 +1,10 @@
 package io.viewstamp.monitoring;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.ElectionSummary;
+import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.ListElectionsResponse;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
@@ -8,15 +12,15 @@ import io.viewstamp.protocol.ShardSetInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** One namespace: its members, and the owners of one of its shard sets. */
+/** One namespace: its members, its elections, and the owners of one of its shard sets. */
 final class NamespacePage {
     private static final int MAX_OWNER_BYTES = 120;
-    private static final int MAX_LINKED_SET_COUNT = 200;
 
     private NamespacePage() {}
 
-    static String renderPage(NamespaceStatus group, ShardReader.Result result) {
+    static String renderPage(ClusterStatus status, NamespaceStatus group, NamespaceReader.Result result) {
         Html html = new Html("Viewstamp: " + group.getName());
         html.append(
                 "<h1><a href='./'>Viewstamp</a> / {}</h1><p class='note'>Group {} · epoch {} · view {}",
@@ -24,8 +28,8 @@ final class NamespacePage {
                 group.getGroupId(),
                 group.getEpoch(),
                 group.getView());
-        if (result instanceof ShardReader.Shards shards) {
-            NamespaceInfo info = shards.info();
+        if (result instanceof NamespaceReader.Contents contents) {
+            NamespaceInfo info = contents.info();
             html.append(
                     " · revision {} · {} · {} of {} · {}",
                     info.getRevision(),
@@ -35,13 +39,21 @@ final class NamespacePage {
                     Html.formatCount(info.getSessionCount(), "session"));
         }
         html.append("</p>");
-        Problem.listOutages(List.of(group)).forEach(problem -> problem.appendTo(html));
+        DataAge.appendTo(html, status, Html.formatNamespaceLink(group.getName()));
+        if (group.getDeleting()) {
+            html.append("<p>This namespace is being deleted. Its name is free once its grants have expired.</p>");
+        }
+        Outage.of(status, List.of(group)).listProblems().forEach(problem -> problem.appendTo(html));
         appendMembers(html, group);
-        html.append("<h2>Shard sets</h2>");
         switch (result) {
-            case ShardReader.Shards shards -> appendShards(html, group.getName(), shards);
-            case ShardReader.Unavailable unavailable ->
-                html.append("<p class='note'>Cannot be read: {}.</p>", unavailable.reason());
+            case NamespaceReader.Contents contents -> {
+                appendElections(html, group.getName(), contents.elections());
+                appendShards(html, group.getName(), contents);
+            }
+            case NamespaceReader.Unavailable unavailable ->
+                html.append(
+                        "<h2>Elections and shard sets</h2><p class='note'>Cannot be read: {}.</p>",
+                        unavailable.reason());
         }
         return html.finishPage();
     }
@@ -51,7 +63,7 @@ final class NamespacePage {
                 + "<th class='number'>View<th class='number'>Op-number<th class='number'>Commit-number");
         for (MemberStatus member : group.getMembersList()) {
             html.append(
-                    "<tr class='{}'><td>{}<td>{}{}",
+                    "<tr class='{}'><td><span class='name'>{}</span><td>{}{}",
                     ClusterPage.getSeverity(member),
                     member.getNode(),
                     ClusterPage.describeStatus(member),
@@ -64,22 +76,55 @@ final class NamespacePage {
         html.append("</table></div>");
     }
 
-    private static void appendShards(Html html, String namespace, ShardReader.Shards shards) {
-        List<String> shardSets = shards.info().getShardSetsList();
-        html.append("<p>{}", shardSets.isEmpty() ? "This namespace has none." : "");
-        shardSets.stream()
-                .limit(MAX_LINKED_SET_COUNT)
-                .forEach(name -> html.append(
-                        "<a class='tag {}' href='{}'>{}</a> ",
-                        name.equals(shards.shardSet()) ? "primary" : "",
-                        Html.formatShardSetLink(namespace, name),
-                        name));
-        if (shardSets.size() > MAX_LINKED_SET_COUNT) {
-            html.append("and {} more", shardSets.size() - MAX_LINKED_SET_COUNT);
+    private static void appendElections(Html html, String namespace, @Nullable ListElectionsResponse page) {
+        html.append("<h2>Elections</h2>");
+        if (page == null || page.getElectionsCount() == 0) {
+            html.append(
+                    "<p>{}</p>",
+                    page == null ? "They are listed once the nodes of all members are upgraded." : "There are none.");
+            return;
         }
-        html.append("</p>");
-        if (!shards.shardSet().isEmpty()) {
-            appendOwners(html, shards.shardSet(), shards.owners());
+        html.append(
+                "<div class='scroll'><table><tr><th>Election<th>Leader<th class='number'>Token<th>Waiting candidates");
+        for (ElectionSummary election : page.getElectionsList()) {
+            LeaderInfo leader = election.getLeader();
+            if (leader.getToken() == 0) {
+                html.append("<tr class='warning'><td class='text'>{}<td>no leader<td>", election.getElection());
+            } else {
+                html.append(
+                        "<tr><td class='text'>{}<td class='text'>{}<td class='number'>{}",
+                        election.getElection(),
+                        formatOwner(leader.getValue()),
+                        leader.getToken());
+            }
+            html.append("<td class='text'>");
+            election.getCandidateValuesList()
+                    .forEach(value -> html.append("<span class='tag'>{}</span> ", formatOwner(value)));
+            int omittedCount = leader.getWaitingCandidateCount() - election.getCandidateValuesCount();
+            if (omittedCount > 0) {
+                html.append("and {} more", omittedCount);
+            }
+        }
+        html.append("</table></div>");
+        if (page.getMore()) {
+            html.append(
+                    "<p><a href='{}'>Next elections</a></p>",
+                    Html.formatElectionsLink(
+                            namespace, page.getElectionsList().getLast().getElection()));
+        }
+    }
+
+    private static void appendShards(Html html, String namespace, NamespaceReader.Contents contents) {
+        List<String> shardSets = contents.info().getShardSetsList();
+        html.append("<h2>Shard sets</h2><div class='links'>{}", shardSets.isEmpty() ? "There are none." : "");
+        shardSets.forEach(name -> html.append(
+                "<a class='tag {}' href='{}'>{}</a> ",
+                name.equals(contents.shardSet()) ? "primary" : "",
+                Html.formatShardSetLink(namespace, name),
+                name));
+        html.append("</div>");
+        if (!contents.shardSet().isEmpty()) {
+            appendOwners(html, contents.shardSet(), contents.owners());
         }
     }
 

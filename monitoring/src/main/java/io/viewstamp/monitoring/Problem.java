@@ -5,9 +5,8 @@ import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -15,10 +14,14 @@ import java.util.stream.Stream;
  * One unhealthy condition of the cluster.
  *
  * @param outage true if some requests cannot be served
- * @param command resolves the problem as {@code explanation} describes; empty if no operator is needed
+ * @param commands resolve the problem as {@code explanation} describes; empty if no operator is needed
  */
-record Problem(boolean outage, String title, String explanation, String command) {
+record Problem(boolean outage, String title, String explanation, List<String> commands) {
     private static final int MAX_LISTED_NAME_COUNT = 6;
+
+    Problem(boolean outage, String title, String explanation, String... commands) {
+        this(outage, title, explanation, List.of(commands));
+    }
 
     /** Returns outages first. Groups with one cause share an entry, so that a failed node does not fill the page. */
     static List<Problem> listProblems(ClusterStatus status) {
@@ -30,10 +33,18 @@ record Problem(boolean outage, String title, String explanation, String command)
                     "viewstamp init"));
         }
         List<NamespaceStatus> groups = listGroups(status);
-        List<Problem> problems = new ArrayList<>(listOutages(groups));
+        Outage outage = Outage.of(status, groups);
+        List<Problem> problems = new ArrayList<>(outage.listProblems());
+        Set<String> absentNodes = outage.getAbsentNodes();
+        List<NamespaceStatus> servingGroups =
+                groups.stream().filter(NamespaceStatus::getServing).toList();
         for (NodeStatus node : status.getNodesList()) {
-            addNodeProblems(problems, node, groups);
+            if (!absentNodes.contains(node.getName())) {
+                addNodeProblems(problems, node, servingGroups);
+            }
         }
+        addBudgetProblems(problems, status.getNodesList());
+        addGroupProblems(problems, servingGroups);
         if (status.getBalancerPaused()) {
             problems.add(new Problem(
                     false,
@@ -51,25 +62,48 @@ record Problem(boolean outage, String title, String explanation, String command)
                 .toList();
     }
 
-    static List<Problem> listOutages(List<NamespaceStatus> groups) {
-        Map<String, List<NamespaceStatus>> groupsByCause = groups.stream()
-                .filter(group -> !group.getServing())
-                .collect(
-                        Collectors.groupingBy(NamespaceStatus::getWaitingFor, LinkedHashMap::new, Collectors.toList()));
-        return groupsByCause.values().stream().map(Problem::describeOutage).toList();
+    private static void addBudgetProblems(List<Problem> problems, List<NodeStatus> nodes) {
+        for (String resource : Usage.NODE_RESOURCES) {
+            List<String> names = nodes.stream()
+                    .filter(node -> Usage.ofBudget(node, resource).isHigh())
+                    .map(NodeStatus::getName)
+                    .toList();
+            if (!names.isEmpty()) {
+                problems.add(
+                        new Problem(
+                                false,
+                                "Over " + Usage.WARNING_PERCENT + "% of " + resource + " used on " + formatNames(names),
+                                resource.equals("connections")
+                                        ? "At the limit a node refuses new connections. Close unused clients, or add capacity."
+                                        : "At the limit all namespaces of a node refuse writes that add data. Delete keys, or add capacity."));
+            }
+        }
     }
 
-    private static Problem describeOutage(List<NamespaceStatus> groups) {
-        NamespaceStatus first = groups.getFirst();
-        boolean sameRemedy = groups.stream().allMatch(group -> group.getRemedy().equals(first.getRemedy()));
-        return new Problem(
-                true,
-                "Not serving: "
-                        + formatNames(
-                                groups.stream().map(NamespaceStatus::getName).toList()),
-                "Waiting for " + first.getWaitingFor() + "."
-                        + (sameRemedy ? "" : " Each group needs its own command, such as:"),
-                first.getRemedy());
+    private static void addGroupProblems(List<Problem> problems, List<NamespaceStatus> groups) {
+        List<NamespaceStatus> blocked = groups.stream()
+                .filter(group -> !group.getRepairBlockedBy().isEmpty())
+                .toList();
+        if (!blocked.isEmpty()) {
+            problems.add(new Problem(
+                    false,
+                    "Cannot replace a member: " + formatGroupNames(blocked),
+                    "For " + blocked.getFirst().getName() + ", "
+                            + blocked.getFirst().getRepairBlockedBy() + "."));
+        }
+        List<NamespaceStatus> full =
+                groups.stream().filter(group -> Usage.ofQuota(group).isHigh()).toList();
+        if (!full.isEmpty()) {
+            problems.add(new Problem(
+                    false,
+                    "Over " + Usage.WARNING_PERCENT + "% of the quota used: " + formatGroupNames(full),
+                    "Writes beyond the quota are refused. Delete keys, or raise it if the nodes have the memory:",
+                    full.stream()
+                            .limit(MAX_LISTED_NAME_COUNT)
+                            .map(group -> "viewstamp namespace set-quota " + group.getName() + " --quota-bytes "
+                                    + 2 * Math.max(group.getQuotaBytes(), group.getStoredBytes()))
+                            .toList()));
+        }
     }
 
     private static void addNodeProblems(List<Problem> problems, NodeStatus node, List<NamespaceStatus> groups) {
@@ -92,15 +126,23 @@ record Problem(boolean outage, String title, String explanation, String command)
                         "viewstamp node remove " + node.getName()));
             case "suspect" ->
                 problems.add(new Problem(
-                        false, title, "It does not answer in time. Check its process, its disk and its network.", ""));
+                        false, title, "It does not answer in time. Check its process, its disk and its network."));
+            case "removed" -> {
+                if (!impaired.isEmpty()) {
+                    problems.add(new Problem(
+                            false,
+                            title + ", but not replaced yet",
+                            "Groups: " + formatNames(impaired)
+                                    + ". If every live node is already a member, start a new node."));
+                }
+            }
             default -> {
                 if (!impaired.isEmpty()) {
                     problems.add(new Problem(
                             false,
                             "Node " + node.getName() + " has " + Html.formatCount(impaired.size(), "replica")
                                     + " loading or not in normal status",
-                            "Groups: " + formatNames(impaired) + ". Restart no other node until this has ended.",
-                            ""));
+                            "Groups: " + formatNames(impaired) + ". Stop no running node until this has ended."));
                 }
             }
         }
@@ -110,7 +152,11 @@ record Problem(boolean outage, String title, String explanation, String command)
         return member.getStatus().equals("normal") && !member.getLoading();
     }
 
-    private static String formatNames(List<String> names) {
+    static String formatGroupNames(List<NamespaceStatus> groups) {
+        return formatNames(groups.stream().map(NamespaceStatus::getName).toList());
+    }
+
+    static String formatNames(List<String> names) {
         int omittedCount = names.size() - MAX_LISTED_NAME_COUNT;
         return names.stream()
                 .limit(MAX_LISTED_NAME_COUNT)
@@ -120,8 +166,10 @@ record Problem(boolean outage, String title, String explanation, String command)
     void appendTo(Html html) {
         html.append(
                 "<div class='problem {}'><strong>{}</strong><p>{}</p>", outage ? "bad" : "warning", title, explanation);
-        if (!command.isEmpty()) {
-            html.append("<code>{}</code>", command);
+        if (!commands.isEmpty()) {
+            html.append("<div class='commands'>");
+            commands.forEach(command -> html.append("<code>{}</code><br>", command));
+            html.append("</div>");
         }
         html.append("</div>");
     }

@@ -11,6 +11,8 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.NodeHealth;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Builds the reply to an authorized request. Blocks. */
 final class Router {
@@ -20,13 +22,13 @@ final class Router {
     private final MonitoringOptions options;
     private final NodeQueries queries;
     private final MetricsExporter metrics;
-    private final ShardReader shardReader;
+    private final NamespaceReader namespaceReader;
 
     Router(MonitoringOptions options, NodeQueries queries, MetricsExporter metrics) {
         this.options = options;
         this.queries = queries;
         this.metrics = metrics;
-        this.shardReader = new ShardReader(options);
+        this.namespaceReader = new NamespaceReader(options);
     }
 
     /** Returns true for a request that needs no credential, because its reply is only a status code. */
@@ -42,39 +44,63 @@ final class Router {
                 yield Reply.ofStatus(health != null && health.isReady() ? OK : SERVICE_UNAVAILABLE);
             }
             case "/metrics" -> metrics.createReply(queries.findHealth());
-            case "/" -> createClusterPage();
-            case "/namespace" -> createNamespacePage(target);
-            default -> Reply.ofStatus(NOT_FOUND);
+            case "/" -> createPage(target, this::createClusterPage);
+            case "/namespace" -> createPage(target, this::createNamespacePage);
+            default -> {
+                int depth = (int) target.rawPath()
+                        .chars()
+                        .skip(1)
+                        .filter(character -> character == '/')
+                        .count();
+                yield Reply.ofPage(
+                        NOT_FOUND,
+                        Html.renderErrorPage(
+                                "Not found", "There is no page at this path.", "./" + "../".repeat(depth)));
+            }
         };
     }
 
-    private Reply createClusterPage() {
-        NodeHealth health = queries.findHealth();
-        ClusterStatus status = health == null ? null : queries.findStatus();
-        return health == null || status == null
-                ? createUnavailablePage()
-                : Reply.ofPage(OK, ClusterPage.renderPage(status, health.readinessProblems()));
-    }
-
-    private Reply createNamespacePage(QueryStringDecoder target) {
+    /** {@code page} receives the look-up of a query parameter, which is empty if absent. */
+    private static Reply createPage(QueryStringDecoder target, Function<UnaryOperator<String>, Reply> page) {
         Map<String, List<String>> parameters;
         try {
             parameters = target.parameters();
         } catch (IllegalArgumentException e) {
-            return Reply.ofStatus(BAD_REQUEST);
+            return Reply.ofPage(
+                    BAD_REQUEST,
+                    Html.renderErrorPage("Bad request", "The query has an invalid percent-encoding.", "./"));
         }
-        String name = parameters.getOrDefault("name", List.of("")).getFirst();
+        return page.apply(name -> parameters.getOrDefault(name, List.of("")).getFirst());
+    }
+
+    private Reply createClusterPage(UnaryOperator<String> parameters) {
+        NodeHealth health = queries.findHealth();
+        ClusterStatus status = health == null ? null : queries.findStatus();
+        return health == null || status == null
+                ? createUnavailablePage()
+                : Reply.ofPage(
+                        OK, ClusterPage.renderPage(status, health.readinessProblems(), parameters.apply("sort")));
+    }
+
+    private Reply createNamespacePage(UnaryOperator<String> parameters) {
+        String name = parameters.apply("name");
         ClusterStatus status = queries.findStatus();
         if (status == null) {
             return createUnavailablePage();
         }
         for (NamespaceStatus group : status.getNamespacesList()) {
             if (group.getName().equals(name)) {
-                String shardSet = parameters.getOrDefault("set", List.of("")).getFirst();
-                return Reply.ofPage(OK, NamespacePage.renderPage(group, shardReader.readShards(group, shardSet)));
+                return Reply.ofPage(
+                        OK,
+                        NamespacePage.renderPage(
+                                status,
+                                group,
+                                namespaceReader.readContents(
+                                        group, parameters.apply("set"), parameters.apply("after"))));
             }
         }
-        return Reply.ofPage(NOT_FOUND, Html.renderMessagePage("Not found", "There is no namespace \"" + name + "\"."));
+        return Reply.ofPage(
+                NOT_FOUND, Html.renderErrorPage("Not found", "There is no namespace \"" + name + "\".", "./"));
     }
 
     private Reply createUnavailablePage() {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.ShardSetInfo;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterPageTest {
@@ -27,6 +30,7 @@ class ClusterPageTest {
                         .setName(markup)
                         .setAddress(markup)
                         .setZone(markup)
+                        .setHttpAddress(markup)
                         .setState("dead"))
                 .addNamespaces(createGroup(markup, markup, markup)
                         .setServing(false)
@@ -34,7 +38,7 @@ class ClusterPageTest {
                         .setRemedy(markup))
                 .build();
 
-        assertThat(ClusterPage.renderPage(status, List.of(markup)))
+        assertThat(ClusterPage.renderPage(status, List.of(markup), markup))
                 .contains("Zone &#39;&#34;&#62;&#60;img src=x onerror=alert(1)&#62;{}")
                 .doesNotContain("<img", "'\"");
     }
@@ -52,9 +56,120 @@ class ClusterPageTest {
                     .setRemedy("viewstamp namespace force-recover lost" + index));
         }
 
-        assertThat(ClusterPage.renderPage(status.build(), List.of()))
-                .containsOnlyOnce("Waiting for n2 to return")
+        assertThat(renderPage(status, ""))
+                .containsOnlyOnce("Restart")
                 .containsSubsequence(
-                        "and 44 more", "force-recover lost0", "Node n2 is dead", "<h2>Nodes", ">lost49<", ">healthy<");
+                        "and 44 more",
+                        "Restart or reconnect n2",
+                        "force-recover lost0",
+                        "force-recover lost49",
+                        "<h2>Nodes",
+                        ">lost49<",
+                        ">healthy<");
+    }
+
+    private static String renderPage(ClusterStatus.Builder status, String sortKey) {
+        return ClusterPage.renderPage(status.build(), List.of(), sortKey);
+    }
+
+    /** Returns a cluster of the nodes n1, n2, ... with a healthy catalog. */
+    private static ClusterStatus.Builder createCluster(String... nodeStates) {
+        ClusterStatus.Builder status =
+                ClusterStatus.newBuilder().setReportingNode("n1").setCatalog(createGroup("_catalog", "n1", "normal"));
+        for (String state : nodeStates) {
+            String name = "n" + (status.getNodesCount() + 1);
+            status.addNodesBuilder().setName(name).setState(state).setHttpAddress(name + ":7501");
+        }
+        return status;
+    }
+
+    private static NamespaceStatus.Builder createMinorityGroup(String name, String... absentNodes) {
+        NamespaceStatus.Builder group = createGroup(name, "n1", "view_change")
+                .setServing(false)
+                .setWaitingFor(List.of(absentNodes) + " to return")
+                .setRemedy("viewstamp namespace force-recover " + name);
+        group.getMembersBuilder(0).setOpNumber(1);
+        List.of(absentNodes)
+                .forEach(node -> group.addMembersBuilder().setNode(node).setStatus("unreachable"));
+        return group;
+    }
+
+    @Test
+    void outageHasOneEntryWhoseStepsSatisfyEachOthersPreconditions() {
+        ClusterStatus.Builder status = createCluster("alive", "dead", "dead", "dead", "alive")
+                .setCatalog(createMinorityGroup("_catalog", "n2", "n3"))
+                .addNamespaces(createMinorityGroup("orders", "n3", "n4"));
+        String[] steps = {
+            "start 1 new node", "node remove n2", "node remove n4", "force-recover _catalog", "force-recover orders"
+        };
+
+        assertThat(renderPage(status, ""))
+                .contains("Viewstamp: 1 problem")
+                .containsSubsequence(steps)
+                .doesNotContain(">0 B");
+        assertThat(NamespacePage.renderPage(
+                        status.build(), status.getNamespaces(0), new NamespaceReader.Unavailable("")))
+                .containsSubsequence(steps);
+    }
+
+    @Test
+    void removedNodeIsNeitherCountedNorLoading() {
+        ClusterStatus.Builder status =
+                createCluster("alive", "removed").addNamespaces(createGroup("orders", "n2", "unreachable"));
+
+        assertThat(renderPage(status, ""))
+                .contains("1 of 1 node alive", "not replaced yet")
+                .doesNotContain("loading");
+    }
+
+    @Test
+    void deletionIsNoOutage() {
+        ClusterStatus.Builder status = createCluster("alive")
+                .addNamespaces(
+                        createGroup("orders", "n1", "normal").setServing(false).setDeleting(true));
+
+        assertThat(renderPage(status, "")).contains("Viewstamp: healthy", "being deleted");
+    }
+
+    @Test
+    void warnsOfQuotasAndBudgetsAndSortsByUse() {
+        ClusterStatus.Builder status = createCluster("alive")
+                .addNamespaces(createGroup("busy", "n1", "normal")
+                        .setQuotaBytes(1000)
+                        .setStoredBytes(200)
+                        .setRequestsPerSecond(500))
+                .addNamespaces(
+                        createGroup("full", "n1", "normal").setQuotaBytes(100).setStoredBytes(99));
+        status.getNodesBuilder(0)
+                .addResourcesBuilder()
+                .setResource("memory_bytes")
+                .setUsed(90)
+                .setLimit(100);
+
+        assertThat(renderPage(status, "quota"))
+                .contains("set-quota full --quota-bytes 200", "memory_bytes used on n1")
+                .doesNotContain("problem good")
+                .containsSubsequence(">full<", "99% of 100 B", ">busy<");
+        assertThat(renderPage(status, "rate")).containsSubsequence(">busy<", ">500<", ">full<");
+    }
+
+    @Test
+    void stalePageLinksToOtherNodes() {
+        assertThat(renderPage(createCluster("alive", "alive"), ""))
+                .containsSubsequence("Data of", "class='stale'", "href='//n2:7501/'", "<h2>Nodes");
+    }
+
+    @Test
+    void everyShardSetHasALink() {
+        NamespaceInfo.Builder info = NamespaceInfo.newBuilder();
+        IntStream.range(0, 300).forEach(index -> info.addShardSets("set" + index));
+        NamespaceReader.Contents contents =
+                new NamespaceReader.Contents(info.build(), "set0", ShardSetInfo.getDefaultInstance(), null);
+
+        assertThat(NamespacePage.renderPage(
+                        createCluster("alive").build(),
+                        createGroup("orders", "n1", "normal").build(),
+                        contents))
+                .contains("set=set299'");
     }
 }

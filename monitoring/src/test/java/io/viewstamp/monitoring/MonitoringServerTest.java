@@ -52,7 +52,7 @@ class MonitoringServerTest {
     @Test
     void refusesInvalidRequests() throws IOException {
         assertThat(sendRequest("POST /", "Content-Length: 1000000000\r\n")).startsWith("HTTP/1.1 405");
-        assertThat(sendRequest("GET /style.css", "")).startsWith("HTTP/1.1 404");
+        assertThat(sendRequest("GET /style.css", "")).startsWith("HTTP/1.1 404").contains("There is no page");
         assertThat(sendRequest("GET /namespace?name=%zz", "")).startsWith("HTTP/1.1 400");
         assertThat(sendRequest("GET /" + "x".repeat(5000), "")).startsWith("HTTP/1.1 400");
         assertThat(sendRequest("GET /live", "Cookie: " + "x".repeat(17_000) + "\r\n"))

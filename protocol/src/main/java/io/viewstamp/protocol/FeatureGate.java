@@ -5,7 +5,10 @@ public final class FeatureGate {
     private FeatureGate() {}
 
     public static int getRequiredLevel(RequestOrBuilder request) {
-        return usesManagedShardSets(request.getWrite().getCommand()) ? 2 : FeatureLevel.INITIAL;
+        Command command = request.getWrite().getCommand();
+        return usesManagedShardSets(command) || command.hasSetQuota() || request.hasListElections()
+                ? 2
+                : FeatureLevel.INITIAL;
     }
 
     private static boolean usesManagedShardSets(Command command) {

@@ -60,6 +60,7 @@ public record ServerOptions(
         private List<String> seeds = List.of();
         private String zone = "";
         private List<String> etcdAddresses = List.of();
+        private String httpAddress = "";
         private Duration replacementTimeout = Duration.ofSeconds(30);
         private @Nullable Path runtimeDirectory;
         private boolean trustDisk;
@@ -94,6 +95,11 @@ public record ServerOptions(
 
         public Builder setEtcdAddresses(List<String> etcdAddresses) {
             this.etcdAddresses = etcdAddresses;
+            return this;
+        }
+
+        public Builder setHttpAddress(String httpAddress) {
+            this.httpAddress = httpAddress;
             return this;
         }
 
@@ -145,6 +151,7 @@ public record ServerOptions(
                             advertisedAddress,
                             zone,
                             List.copyOf(etcdAddresses),
+                            httpAddress,
                             List.copyOf(seeds),
                             replacementTimeout),
                     listenAddress,

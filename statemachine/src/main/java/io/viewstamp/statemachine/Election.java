@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.ElectionSummary;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.ShardReleaseReason;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one election or shard, which {@link Elections} changes. */
 final class Election {
+    private static final int SUMMARY_CANDIDATE_COUNT = 10;
+    private static final int SUMMARY_VALUE_BYTES = 128;
+
     final String name;
 
     /** Null unless this is a shard. */
@@ -69,6 +73,21 @@ final class Election {
                 .setValue(leaderValue)
                 .setWaitingCandidateCount(candidates.size())
                 .build();
+    }
+
+    ElectionSummary toSummary(long revision) {
+        return ElectionSummary.newBuilder()
+                .setElection(name)
+                .setLeader(toLeaderInfo(revision).toBuilder().setValue(truncateValue(leaderValue)))
+                .addAllCandidateValues(candidates.values().stream()
+                        .limit(SUMMARY_CANDIDATE_COUNT)
+                        .map(Election::truncateValue)
+                        .toList())
+                .build();
+    }
+
+    private static ByteString truncateValue(ByteString value) {
+        return value.substring(0, Math.min(value.size(), SUMMARY_VALUE_BYTES));
     }
 
     Grant toGrant() {

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ListElectionsResponse;
 import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.statemachine.format.CandidateState;
@@ -29,6 +30,8 @@ import java.util.function.Consumer;
  * and never to a session that the same command ends.
  */
 final class Elections {
+    private static final int PAGE_ELECTION_COUNT = 200;
+
     final ElectionBudget budget = new ElectionBudget();
 
     private final Effects effects;
@@ -62,6 +65,17 @@ final class Elections {
         return election == null
                 ? LeaderInfo.newBuilder().setRevision(revision).build()
                 : election.toLeaderInfo(revision);
+    }
+
+    ListElectionsResponse.Builder listElections(String afterName, long revision) {
+        ListElectionsResponse.Builder page = ListElectionsResponse.newBuilder();
+        for (Election election : plainElections.tailMap(afterName, false).values()) {
+            if (page.getElectionsCount() == PAGE_ELECTION_COUNT) {
+                return page.setMore(true);
+            }
+            page.addElections(election.toSummary(revision));
+        }
+        return page;
     }
 
     boolean isCurrent(Fence fence) {

@@ -317,6 +317,7 @@ final class NamespaceState {
                 shardSets.clearStuckMember(request.getShardSet(), sessions.getSession(request.getSession()));
             }
             case MANAGE_SHARD_SET -> revokeSessions(() -> shardSets.manage(command.getManageShardSet()), opNumber);
+            case SET_QUOTA -> quotaBytes = command.getSetQuota().getQuotaBytes();
             case IMPORT_KEYS -> importKeys(command.getImportKeys());
             case ACTIVATE -> activate(opNumber, command.getActivate(), entry.getSettings());
             case SEAL -> {

@@ -114,7 +114,7 @@ final class Reads {
                 !request.getRange().getRangeEnd().isEmpty()
                         || request.getRange().getRevision() != 0;
             case GET_SESSION -> request.getGetSession().getWithKeys();
-            case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, LIST_SESSIONS -> true;
+            case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, LIST_ELECTIONS, LIST_SESSIONS -> true;
             default -> false;
         };
     }
@@ -182,6 +182,9 @@ final class Reads {
                 response.setListShardSets(ListShardSetsResponse.newBuilder()
                         .setRevision(revision)
                         .addAllShardSets(state.shardSets.getSummaries()));
+            case LIST_ELECTIONS ->
+                response.setListElections(
+                        state.elections.listElections(request.getListElections().getAfterElection(), revision));
             case LIST_SESSIONS ->
                 response.setListSessions(SessionLister.listSessions(state, request.getListSessions()));
             default -> throw new IllegalArgumentException("body=" + request.getBodyCase() + " is not a read");

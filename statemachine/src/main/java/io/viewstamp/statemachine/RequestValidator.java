@@ -62,6 +62,7 @@ final class RequestValidator {
                     GET_SESSION,
                     LIST_SESSIONS,
                     LIST_SHARD_SETS,
+                    LIST_ELECTIONS,
                     WATCH_GRANTS,
                     CANCEL_STREAM,
                     REQUEST_PROGRESS,
@@ -119,6 +120,7 @@ final class RequestValidator {
             case CLEAR_STUCK_MEMBER ->
                 ShardRequestValidator.validateName(command.getClearStuckMember().getShardSet());
             case MANAGE_SHARD_SET -> ShardRequestValidator.validateOperation(command.getManageShardSet());
+            case SET_QUOTA -> checkBounds("quota_bytes", command.getSetQuota().getQuotaBytes(), 1, Long.MAX_VALUE);
             case COMPACT -> checkBounds("revision", command.getCompact().getRevision(), 0, Long.MAX_VALUE);
             case IMPORT_KEYS ->
                 command.getImportKeys().getKeyValuesList().forEach(RequestValidator::validateImportedKey);

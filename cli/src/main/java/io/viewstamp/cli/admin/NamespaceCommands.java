@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
             NamespaceCommands.ListAll.class,
             NamespaceCommands.Delete.class,
             NamespaceCommands.Resize.class,
+            NamespaceCommands.SetQuota.class,
             NamespaceCommands.Move.class,
             NamespaceCommands.TransferPrimary.class,
             NamespaceCommands.ForceRecover.class
@@ -128,6 +129,21 @@ public final class NamespaceCommands {
         protected int run(ViewstampClient client) {
             getLongTimeoutAdmin(client).moveNamespace(name, nodes);
             return reportDone("namespace " + name + " is on " + String.join(",", nodes));
+        }
+    }
+
+    @Command(
+            name = "set-quota",
+            header = "Change the limit of stored bytes.",
+            description = "A quota below the stored bytes deletes nothing, and refuses the writes that add to them.")
+    static final class SetQuota extends NamedCommand {
+        @Option(names = "--quota-bytes", required = true, paramLabel = "N", description = "The new limit, at least 1.")
+        long quotaBytes;
+
+        @Override
+        protected int run(ViewstampClient client) {
+            client.getAdmin().setQuota(name, quotaBytes);
+            return reportDone("namespace " + name + " has a quota of " + quotaBytes + " bytes");
         }
     }
 

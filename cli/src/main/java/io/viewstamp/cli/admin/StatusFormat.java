@@ -161,6 +161,7 @@ final class StatusFormat {
                 .put("primary", emptyToNull(group.getPrimary()))
                 .put("serving", group.getServing())
                 .put("feature_level", group.getFeatureLevel())
+                .put("quota_bytes", group.getQuotaBytes() == 0 ? null : Long.valueOf(group.getQuotaBytes()))
                 .put("stored_bytes", group.getStoredBytes())
                 .put("requests_per_second", group.getRequestsPerSecond())
                 .put("repair_blocked_by", emptyToNull(group.getRepairBlockedBy()))

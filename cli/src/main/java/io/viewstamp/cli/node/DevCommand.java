@@ -91,6 +91,7 @@ public final class DevCommand extends BaseCommand {
                 runner.startMonitoredNode(
                         ServerOptions.createBuilder(name, endpoints.get(index), dataDirectory.resolve(name))
                                 .setSeeds(endpoints)
+                                .setHttpAddress(httpAddresses.get(index).toString())
                                 .setEtcdAddresses(
                                         List.of(etcdAddresses.get(index).toString()))
                                 .setZone(Character.toString('a' + index % ZONE_COUNT))

@@ -14,9 +14,9 @@ import io.viewstamp.server.Server;
 import io.viewstamp.server.ServerOptions;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -201,11 +201,16 @@ public final class ServerCommand extends BaseCommand {
         }
         if (httpAddress != null) {
             checkListenAddress("--http-listen", httpAddress);
+            findReachableAddress("--http-listen", httpAddress)
+                    .ifPresent(address -> builder.setHttpAddress(address.toString()));
         }
         if (etcdAddresses != null) {
             etcdAddresses.forEach(listener -> checkListenAddress("--etcd-listen", listener.address()));
-            List<EtcdAddress> defaults =
-                    listReachableAddresses(etcdAddresses, Objects.requireNonNullElse(advertisedAddress, listen));
+            List<EtcdAddress> defaults = etcdAddresses.stream()
+                    .flatMap(listener -> findReachableAddress("--etcd-listen", listener.address())
+                            .map(address -> new EtcdAddress(listener.namespace(), address))
+                            .stream())
+                    .toList();
             builder.setEtcdAddresses(Objects.requireNonNullElse(advertisedEtcdAddresses, defaults).stream()
                     .map(EtcdAddress::toString)
                     .toList());
@@ -215,20 +220,16 @@ public final class ServerCommand extends BaseCommand {
         return builder;
     }
 
-    /** Returns the listeners that a client of {@code node} can reach, without wildcards. */
-    private List<EtcdAddress> listReachableAddresses(List<EtcdAddress> listeners, HostAndPort node) {
-        boolean isNodeLocal = isLoopback("--listen", requireOption("--listen", listenAddress));
-        List<EtcdAddress> reachable = new ArrayList<>();
-        for (EtcdAddress listener : listeners) {
-            if (isWildcard("--etcd-listen", listener.address())) {
-                reachable.add(new EtcdAddress(
-                        listener.namespace(),
-                        new HostAndPort(node.host(), listener.address().port())));
-            } else if (isNodeLocal || !isLoopback("--etcd-listen", listener.address())) {
-                reachable.add(listener);
-            }
+    /** Returns the address, without a wildcard, at which a client of this node reaches {@code listener}. */
+    private Optional<HostAndPort> findReachableAddress(String optionName, HostAndPort listener) {
+        HostAndPort listen = requireOption("--listen", listenAddress);
+        if (isWildcard(optionName, listener)) {
+            return Optional.of(new HostAndPort(
+                    Objects.requireNonNullElse(advertisedAddress, listen).host(), listener.port()));
         }
-        return reachable;
+        return isLoopback("--listen", listen) || !isLoopback(optionName, listener)
+                ? Optional.of(listener)
+                : Optional.empty();
     }
 
     /** Returns an address at which this process reaches its own node. */

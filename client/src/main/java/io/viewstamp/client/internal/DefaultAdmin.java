@@ -13,12 +13,14 @@ import io.viewstamp.client.core.Failures;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.protocol.StatusRequest;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -64,6 +66,15 @@ final class DefaultAdmin implements Admin {
         long deadlineNanos = context.getNowNanos() + timeoutNanos;
         context.runOnLoop(() -> new AdminCall(context.getCore(), request, deadlineNanos, future).start());
         return future;
+    }
+
+    @Override
+    public void setQuota(String name, long quotaBytes) {
+        Namespace namespace = client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+        Command command = Command.newBuilder()
+                .setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(quotaBytes))
+                .build();
+        Blocking.call(() -> namespace.getRaw().execute(command));
     }
 
     @Override

@@ -61,6 +61,7 @@ final class DefaultRawNamespace implements RawNamespace {
                     GET_LEADER,
                     GET_SHARD_SET,
                     LIST_SHARD_SETS,
+                    LIST_ELECTIONS,
                     GET_NAMESPACE_INFO,
                     LIST_SESSIONS -> read(request.toBuilder(), request, response -> response);
             default -> rejectCall("request body " + request.getBodyCase() + " is not a read");

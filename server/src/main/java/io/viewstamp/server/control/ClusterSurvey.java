@@ -56,6 +56,7 @@ final class ClusterSurvey {
         context.dataPlane().collectReports(reports::complete);
         return reports.thenApply(replicas -> {
             SurveyReply.Builder reply = SurveyReply.newBuilder()
+                    .setHttpAddress(context.identity().httpAddress())
                     .addAllResources(context.dataPlane().getLedger().describeResources());
             Set<Long> groupIds = new HashSet<>(request.getGroupIdsList());
             if (groupIds.isEmpty()) {

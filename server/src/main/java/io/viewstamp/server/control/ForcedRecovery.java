@@ -82,9 +82,9 @@ final class ForcedRecovery {
                 .thenCompose(_ -> findSurvivor(oldGroup))
                 .thenCompose(survivor -> {
                     NamespaceInfo info = survivor.map(Survivor::info).orElse(NamespaceInfo.getDefaultInstance());
-                    long quotaBytes = Math.max(
-                            info.getQuotaBytes(),
-                            entry.record().getActive().getActivation().getQuotaBytes());
+                    long quotaBytes = info.getQuotaBytes() > 0
+                            ? info.getQuotaBytes()
+                            : entry.record().getActive().getActivation().getQuotaBytes();
                     long grantDelayMillis = info.getLifecycle() == Lifecycle.SEALED
                             ? info.getLongestGrantTtlMillis()
                             : NamespaceLifecycle.limitGrantDelay(info.getSuccessorDelayMillis());

@@ -5,6 +5,7 @@ import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.control.ControlProto.ReplicaState;
 import java.util.Comparator;
@@ -75,13 +76,21 @@ final class GroupHealth {
             }
         }
         if (primary == null) {
+            replicas.values().stream()
+                    .map(ReplicaState::getInfo)
+                    .filter(info -> info.getQuotaBytes() > 0)
+                    .max(Comparator.comparingLong(NamespaceInfo::getRevision))
+                    .ifPresent(
+                            info -> status.setStoredBytes(info.getStoredBytes()).setQuotaBytes(info.getQuotaBytes()));
             return status;
         }
-        status.setView(primary.getView()).setStoredBytes(primary.getInfo().getStoredBytes());
         status.setFeatureLevel(Math.max(FeatureLevel.INITIAL, primary.getInfo().getFeatureLevel()));
+        status.setView(primary.getView())
+                .setStoredBytes(primary.getInfo().getStoredBytes())
+                .setQuotaBytes(primary.getInfo().getQuotaBytes());
         switch (primary.getInfo().getLifecycle()) {
             case CREATED -> status.setWaitingFor("its activation by the catalog's primary");
-            case SEALED -> status.setWaitingFor("its grants to expire, because it is being deleted");
+            case SEALED -> status.setDeleting(true).setWaitingFor("its grants to expire, because it is being deleted");
             default -> status.setServing(true);
         }
         return status;

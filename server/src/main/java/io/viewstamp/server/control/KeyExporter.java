@@ -67,10 +67,17 @@ final class KeyExporter {
         if (exportsByTargetId.size() >= MAX_EXPORTS) {
             throw createFailure("already has " + MAX_EXPORTS + " exports in progress");
         }
-        String shortage = context.dataPlane().getLedger().reserveCopy(request.getTargetGroupId(), request.getGroupId(), context.dataPlane().getNanoTime());
+        String shortage = context.dataPlane()
+                .getLedger()
+                .reserveCopy(
+                        request.getTargetGroupId(),
+                        request.getGroupId(),
+                        context.dataPlane().getNanoTime());
         if (shortage != null) {
-            throw new ControlException(FailureCode.QUOTA_EXCEEDED, "forced recovery cannot copy the surviving replica: " + shortage
-                + "; delete keys of other namespaces, or restart the node with a larger -Xmx");
+            throw new ControlException(
+                    FailureCode.QUOTA_EXCEEDED,
+                    "forced recovery cannot copy the surviving replica: " + shortage
+                            + "; delete keys of other namespaces, or restart the node with a larger -Xmx");
         }
         Export export = new Export(request.getGroupId());
         exportsByTargetId.put(request.getTargetGroupId(), export);

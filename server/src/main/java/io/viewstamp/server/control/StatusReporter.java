@@ -108,7 +108,9 @@ final class StatusReporter {
                 .addAllResources(reply.getResourcesList())
                 .addAllBusiestClients(reply.getBusiestClientsList())
                 .setReplicaCount(member.replicaCount())
-                .setPrimaryCount(member.primaryCount());
+                .setHttpAddress(reply.getHttpAddress())
+                // Gossip keeps the last primary of a group that cannot elect another.
+                .setPrimaryCount(context.manager().isReachable(member.name()) ? member.primaryCount() : 0);
         for (ReplicaState replica : survey.getRunningReplicas(member.name())) {
             GroupDescriptor group = context.manager().findDescriptor(replica.getGroupId());
             if (group != null

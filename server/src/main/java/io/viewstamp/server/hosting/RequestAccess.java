@@ -34,7 +34,8 @@ final class RequestAccess {
     }
 
     private static boolean isOperatorCommand(Request request) {
-        return request.getWrite().getCommand().hasManageShardSet();
+        return request.getWrite().getCommand().hasManageShardSet()
+                || request.getWrite().getCommand().hasSetQuota();
     }
 
     /** {@code namespace} is the name that the cluster has published for the request's group id. */
@@ -48,6 +49,7 @@ final class RequestAccess {
                     GET_LEADER,
                     GET_SHARD_SET,
                     LIST_SHARD_SETS,
+                    LIST_ELECTIONS,
                     WATCH,
                     OBSERVE_LEADER,
                     OBSERVE_SHARD_SET,

@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.security.Principal;
 import io.viewstamp.security.Right;
@@ -22,5 +23,15 @@ class RequestAccessTest {
         new RequestAccess(new Principal("reader", Map.of(readableNamespace, Right.READ))).filterResponse(response);
         assertThat(response.getAdmin().getStatus().getNodes(0).getBusiestClientsList())
                 .hasSize(expectedClientCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"*, WRITE, true", "orders, WRITE, true", "other, ADMIN, true", "orders, ADMIN, false"})
+    void setQuotaNeedsTheAdminRight(String namespace, Right right, boolean expectsRefusal) {
+        Request.Builder request = Request.newBuilder();
+        request.getWriteBuilder().getCommandBuilder().getSetQuotaBuilder().setQuotaBytes(1);
+        RequestAccess access = new RequestAccess(new Principal("client", Map.of(namespace, right)));
+        assertThat(access.needsGroupCheck(request.build())).isTrue();
+        assertThat(access.checkGroupRequest(request.build(), "orders") != null).isEqualTo(expectsRefusal);
     }
 }

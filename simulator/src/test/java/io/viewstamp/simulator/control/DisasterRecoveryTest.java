@@ -1,6 +1,5 @@
 package io.viewstamp.simulator.control;
 
-import io.viewstamp.server.budget.ResourceLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.server.budget.ResourceLimits;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -391,7 +391,9 @@ class DisasterRecoveryTest {
     void forcedRecoveryIsRefusedUntilTheSurvivorHasMemoryForACopy() {
         ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
         cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
-        long oldGroupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6")).getRoute().getGroupId();
+        long oldGroupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
         String value = "v".repeat(100_000);
         IntStream.range(0, 20).forEach(index -> cluster.put(oldGroupId, "key" + index, value));
         cluster.runForMillis(2_000);
@@ -406,12 +408,14 @@ class DisasterRecoveryTest {
 
         cluster.restartWithLimits(new ResourceLimits(32 << 20, 1 << 24, 1 << 24, 1000), List.of("n6"));
         cluster.runForMillis(10_000);
-        long groupId = cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        long groupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
         assertThat(cluster.getValues(groupId, "key19")).containsExactly(value);
         cluster.runForMillis(10_000);
         assertThat(cluster.getStatus("n1").getNodes(5).getResourcesList())
                 .filteredOn(usage -> usage.getResource().equals("memory_bytes"))
                 .singleElement()
-                .satisfies(usage -> assertThat(usage.getUsed()).as("at most one replica").isLessThan(3_000_000));
+                .satisfies(usage ->
+                        assertThat(usage.getUsed()).as("at most one replica").isLessThan(3_000_000));
     }
 }

@@ -1,12 +1,8 @@
 package io.viewstamp.testkit.scenario;
 
-import io.viewstamp.testkit.cluster.Polling;
-import io.viewstamp.protocol.RangeRequest;
-import io.viewstamp.protocol.Request;
-import java.nio.charset.StandardCharsets;
 import com.google.protobuf.ByteString;
-import io.grpc.Status;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.QuotaExceededException;
@@ -17,10 +13,14 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.testkit.calls.EtcdClient;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.workload.Workload;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,8 @@ final class FullNodes implements Scenario {
     private static final int BATCH_BYTES = 1 << 20;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
-    private static final Metadata.Key<byte[]> CAUSE_TRAILER = Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER);
+    private static final Metadata.Key<byte[]> CAUSE_TRAILER =
+            Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER);
     private static final Pattern REFUSAL =
             Pattern.compile("node n\\d has exhausted its budget of \\w+: used=\\d+, limit=\\d+");
 
@@ -210,9 +211,14 @@ final class FullNodes implements Scenario {
 
     private static void checkEtcdRefusal(ScenarioRun run) {
         try (EtcdClient etcd = new EtcdClient(run.cluster.getEtcdEndpoints().getFirst(), NAMESPACES.getFirst())) {
-            Etcd.PutRequest.Builder put = Etcd.PutRequest.newBuilder().setValue(ByteString.copyFrom(new byte[BATCH_BYTES / 4]));
+            Etcd.PutRequest.Builder put =
+                    Etcd.PutRequest.newBuilder().setValue(ByteString.copyFrom(new byte[BATCH_BYTES / 4]));
             for (int index = 0; ; index++) {
-                etcd.callAsync(EtcdMethods.PUT, put.setKey(ByteString.copyFromUtf8("kz" + index)).build()).join();
+                etcd.callAsync(
+                                EtcdMethods.PUT,
+                                put.setKey(ByteString.copyFromUtf8("kz" + index))
+                                        .build())
+                        .join();
             }
         } catch (CompletionException e) {
             Metadata trailers = Status.trailersFromThrowable(e);
@@ -223,7 +229,8 @@ final class FullNodes implements Scenario {
                     status.getCode() == Status.Code.RESOURCE_EXHAUSTED
                             && Objects.equals(status.getDescription(), "etcdserver: mvcc: database space exceeded")
                             && REFUSAL.matcher(cause).find(),
-                    "a refused etcd write lacks etcd's description or the budget in its trailer: " + status + ", trailer=" + cause);
+                    "a refused etcd write lacks etcd's description or the budget in its trailer: " + status
+                            + ", trailer=" + cause);
         }
     }
 
@@ -237,12 +244,18 @@ final class FullNodes implements Scenario {
                 .getGroupId();
         Request read = Request.newBuilder()
                 .setGroupId(groupId)
-                .setRange(RangeRequest.newBuilder().setKey(ALL_KEYS.start()).setRangeEnd(ALL_KEYS.end()).setLimit(BATCH_BYTES / VALUE_BYTES[0]))
+                .setRange(RangeRequest.newBuilder()
+                        .setKey(ALL_KEYS.start())
+                        .setRangeEnd(ALL_KEYS.end())
+                        .setLimit(BATCH_BYTES / VALUE_BYTES[0]))
                 .build();
         AtomicLong refusedCount = new AtomicLong();
         Polling.waitUntil("a buffer budget to refuse a native read", TIMEOUT, () -> {
-            List<String> failures = ReadBurst.collectFailures(run.cluster.findPrimary(name).getAddress(), read, run.size.choose(100, 20));
-            return refusedCount.addAndGet(failures.stream().filter(REFUSAL.asPredicate()).count()) > 0;
+            List<String> failures = ReadBurst.collectFailures(
+                    run.cluster.findPrimary(name).getAddress(), read, run.size.choose(100, 20));
+            return refusedCount.addAndGet(
+                            failures.stream().filter(REFUSAL.asPredicate()).count())
+                    > 0;
         });
         run.report.addField("burst_refused_read_count", refusedCount.get());
     }

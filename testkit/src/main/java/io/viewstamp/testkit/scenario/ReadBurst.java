@@ -50,7 +50,9 @@ final class ReadBurst {
 
     private static void sendRequests(Socket socket, Request read) throws IOException {
         DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-        writeFrame(output, Hello.newBuilder().setProtocolVersion(Limits.PROTOCOL_VERSION).build());
+        writeFrame(
+                output,
+                Hello.newBuilder().setProtocolVersion(Limits.PROTOCOL_VERSION).build());
         for (int requestId = 1; requestId <= REQUESTS_PER_CONNECTION; requestId++) {
             writeFrame(output, read.toBuilder().setId(requestId).build());
         }

@@ -1,8 +1,10 @@
 package io.viewstamp.testkit.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.client.Namespace;
+import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
@@ -23,6 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,61 @@ class MonitoringTest {
             assertThat(absent.status()).isEqualTo(404);
             assertThat(absent.body()).contains("&#60;img&#62;").doesNotContain("<img");
         }
+    }
+
+    @Test
+    void namespacePageListsElectionsInPages() {
+        cluster.getAdmin().createNamespace("elected", 3);
+        Namespace namespace = cluster.getClient().getNamespace("elected");
+        try (Session leader = namespace.openSession(Duration.ofSeconds(30));
+                Session candidate = namespace.openSession(Duration.ofSeconds(30))) {
+            long token = leader.campaignAsync("<a>", "<first>").join().getToken();
+            var _ = candidate.campaignAsync("<a>", "<second>");
+            IntStream.range(100, 300)
+                    .mapToObj(index -> leader.campaignAsync("e" + index, "x".repeat(200)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            LocalNode node = cluster.findPrimary("elected");
+            Polling.waitUntil(
+                    "the page",
+                    TIMEOUT,
+                    () -> getPath(node, "/namespace?name=elected").body().contains("<h2>Elections</h2>"));
+
+            assertThat(getPath(node, "/namespace?name=elected").body())
+                    .containsSubsequence(
+                            "&#60;a&#62;",
+                            "&#60;first&#62;",
+                            ">" + token + "<",
+                            "&#60;second&#62;",
+                            "x…",
+                            "after=e298'")
+                    .doesNotContain(">e299<");
+            assertThat(getPath(node, "/namespace?name=elected&after=e298").body())
+                    .contains(">e299<")
+                    .doesNotContain(">e298<", "after=");
+        }
+    }
+
+    @Test
+    void pageWarnsOfALoweredQuotaUntilItIsRaised() {
+        cluster.getAdmin().createNamespace("limited", 3);
+        Namespace namespace = cluster.getClient().getNamespace("limited");
+        namespace.put("first", "x".repeat(1000));
+        LocalNode node = cluster.getNodes().getFirst();
+
+        cluster.getAdmin().setQuota("limited", 500);
+        assertThatThrownBy(() -> namespace.put("second", "x")).isInstanceOf(QuotaExceededException.class);
+        namespace.put("first", "x".repeat(900));
+        Polling.waitUntil(
+                "the warning", TIMEOUT, () -> getPath(node, "/").body().contains("set-quota limited"));
+
+        assertThatThrownBy(() -> cluster.getAdmin().setQuota("limited", 0)).hasMessageContaining("quota_bytes=0");
+        cluster.getAdmin().setQuota("limited", 5000);
+        namespace.put("second", "x");
+        Polling.waitUntil(
+                "the end of the warning",
+                TIMEOUT,
+                () -> !getPath(node, "/").body().contains("set-quota limited"));
     }
 
     @Test

@@ -4,14 +4,21 @@ import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.ListElectionsRequest;
+import io.viewstamp.protocol.ListElectionsResponse;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardSetInfo;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a namespace's counters and one of its shard sets, with a client that lasts for one page. Blocks. */
-final class ShardReader {
+/** Reads a namespace's counters, a page of its elections and one of its shard sets, with a client that lasts for one page. Blocks. */
+final class NamespaceReader {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_CLIENT_COUNT = 4;
 
@@ -20,17 +27,21 @@ final class ShardReader {
 
     sealed interface Result {}
 
-    /** {@code shardSet} is empty if the namespace has none. */
-    record Shards(NamespaceInfo info, String shardSet, ShardSetInfo owners) implements Result {}
+    /** {@code shardSet} is empty if the namespace has none, and {@code elections} is null below feature level 2. */
+    record Contents(
+            NamespaceInfo info,
+            String shardSet,
+            ShardSetInfo owners,
+            @Nullable ListElectionsResponse elections) implements Result {}
 
     record Unavailable(String reason) implements Result {}
 
-    ShardReader(MonitoringOptions options) {
+    NamespaceReader(MonitoringOptions options) {
         this.options = options;
     }
 
     /** An empty {@code requestedSet} selects the first. */
-    Result readShards(NamespaceStatus group, String requestedSet) {
+    Result readContents(NamespaceStatus group, String requestedSet, String afterElection) {
         if (!group.getServing()) {
             return new Unavailable("the namespace is not serving");
         }
@@ -42,15 +53,26 @@ final class ShardReader {
             NamespaceInfo info = namespace.getInfo();
             String shardSet =
                     requestedSet.isEmpty() && info.getShardSetsCount() > 0 ? info.getShardSets(0) : requestedSet;
-            return new Shards(
+            return new Contents(
                     info,
                     shardSet,
-                    shardSet.isEmpty() ? ShardSetInfo.getDefaultInstance() : namespace.getShardSet(shardSet));
+                    shardSet.isEmpty() ? ShardSetInfo.getDefaultInstance() : namespace.getShardSet(shardSet),
+                    info.getFeatureLevel() > FeatureLevel.INITIAL ? listElections(namespace, afterElection) : null);
         } catch (ViewstampException e) {
             return new Unavailable(String.valueOf(e.getMessage()));
+        } catch (CompletionException e) {
+            return new Unavailable(
+                    String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
         } finally {
             clientPermits.release();
         }
+    }
+
+    private static ListElectionsResponse listElections(Namespace namespace, String afterElection) {
+        Request request = Request.newBuilder()
+                .setListElections(ListElectionsRequest.newBuilder().setAfterElection(afterElection))
+                .build();
+        return namespace.getRaw().call(request).join().getListElections();
     }
 
     private ViewstampClient createClient() {

@@ -1,0 +1,78 @@
+# Input of "promtool test rules", at the default scrape and evaluation intervals.
+# The extra millisecond keeps samples off the boundaries of ranges, as real scrapes are.
+rule_files: [../../../../deploy/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: every alert fires on its fault
+    interval: 1m1ms
+    input_series:
+      - {series: 'viewstamp_groups_not_serving{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_groups_without_majority{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_storage_failures_total{job="viewstamp"}', values: '0+1x30'}
+      - {series: 'viewstamp_shards_unowned{job="viewstamp"}', values: '3+0x30'}
+      - {series: 'viewstamp_shards_reserved{job="viewstamp"}', values: '2+0x30'}
+      - {series: 'viewstamp_shards_stuck{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_shard_members_stuck{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'up{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_groups_degraded{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_ready{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_view_changes_total{job="viewstamp"}', values: '0+1x30'}
+      - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="0.064"}', values: '0+50x30'}
+      - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="0.256"}', values: '0+100x30'}
+      - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="+Inf"}', values: '0+100x30'}
+      - {series: 'viewstamp_request_failures_total{job="viewstamp",code="overloaded"}', values: '0+120x30'}
+      - {series: 'viewstamp_max_quota_usage_ratio{job="viewstamp"}', values: '0.9+0x30'}
+      - {series: 'viewstamp_resource_used{job="viewstamp",resource="memory_bytes"}', values: '90+0x30'}
+      - {series: 'viewstamp_resource_limit{job="viewstamp",resource="memory_bytes"}', values: '100+0x30'}
+      - {series: 'jvm_memory_used_bytes{job="viewstamp",area="heap"}', values: '95+0x30'}
+      - {series: 'jvm_memory_max_bytes{job="viewstamp",area="heap"}', values: '100+0x30'}
+      - {series: 'viewstamp_internal_errors_total{job="viewstamp"}', values: '0+1x30'}
+      - {series: 'viewstamp_certificate_expiry_timestamp_seconds{job="viewstamp"}', values: '86400+0x30'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="ViewstampGroupNotServing"}', value: 1}
+          - {labels: '{alertname="ViewstampStorageFailure"}', value: 1}
+          - {labels: '{alertname="ViewstampShardsUnowned"}', value: 1}
+          - {labels: '{alertname="ViewstampShardsStuck"}', value: 1}
+          - {labels: '{alertname="ViewstampNodeDown"}', value: 1}
+          - {labels: '{alertname="ViewstampGroupDegraded"}', value: 1}
+          - {labels: '{alertname="ViewstampNodeNotReady"}', value: 1}
+          - {labels: '{alertname="ViewstampFrequentViewChanges"}', value: 1}
+          - {labels: '{alertname="ViewstampSlowDisk"}', value: 1}
+          - {labels: '{alertname="ViewstampOverloaded"}', value: 1}
+          - {labels: '{alertname="ViewstampQuotaAlmostFull"}', value: 1}
+          - {labels: '{alertname="ViewstampBudgetAlmostExhausted"}', value: 1}
+          - {labels: '{alertname="ViewstampHeapAlmostFull"}', value: 1}
+          - {labels: '{alertname="ViewstampInternalError"}', value: 1}
+          - {labels: '{alertname="ViewstampCertificateExpiring"}', value: 1}
+  - name: no alert fires on a healthy node with one failover
+    interval: 1m1ms
+    input_series:
+      - {series: 'viewstamp_groups_not_serving{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_groups_without_majority{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_storage_failures_total{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_shards_unowned{job="viewstamp"}', values: '2+0x30'}
+      - {series: 'viewstamp_shards_reserved{job="viewstamp"}', values: '2+0x30'}
+      - {series: 'viewstamp_shards_stuck{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_shard_members_stuck{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'up{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_groups_degraded{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_ready{job="viewstamp"}', values: '1+0x30'}
+      - {series: 'viewstamp_view_changes_total{job="viewstamp"}', values: '0+0x20 300+0x9'}
+      - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="0.064"}', values: '0+100x30'}
+      - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="0.256"}', values: '0+100x30'}
+      - {series: 'viewstamp_wal_sync_seconds_bucket{job="viewstamp",le="+Inf"}', values: '0+100x30'}
+      - {series: 'viewstamp_request_failures_total{job="viewstamp",code="overloaded"}', values: '0+1x30'}
+      - {series: 'viewstamp_max_quota_usage_ratio{job="viewstamp"}', values: '0.5+0x30'}
+      - {series: 'viewstamp_resource_used{job="viewstamp",resource="memory_bytes"}', values: '50+0x30'}
+      - {series: 'viewstamp_resource_limit{job="viewstamp",resource="memory_bytes"}', values: '100+0x30'}
+      - {series: 'jvm_memory_used_bytes{job="viewstamp",area="heap"}', values: '50+0x30'}
+      - {series: 'jvm_memory_max_bytes{job="viewstamp",area="heap"}', values: '100+0x30'}
+      - {series: 'viewstamp_internal_errors_total{job="viewstamp"}', values: '0+0x30'}
+      - {series: 'viewstamp_certificate_expiry_timestamp_seconds{job="viewstamp"}', values: '8640000+0x30'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []

@@ -1,0 +1,52 @@
+package io.viewstamp.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.SetQuotaRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QuotaChangeTest {
+    private static Request.Builder createRequest(long quotaBytes) {
+        return Requests.write(
+                Command.newBuilder().setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(quotaBytes)));
+    }
+
+    @Test
+    void loweredQuotaIsReportedInAnOutageAndSurvivesAForcedRecovery() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        cluster.put(groupId, "key", "v".repeat(2000));
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, createRequest(1000)));
+        cluster.runForMillis(1_000);
+        cluster.getNode("n1").restartEmpty();
+        cluster.getNode("n2").restartEmpty();
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getStatus("n1", "orders").getQuotaBytes()).isEqualTo(1000);
+
+        cluster.run("n1", Requests.forceRecovery("orders"));
+
+        NamespaceStatus recovered = cluster.getStatus("n1", "orders");
+        assertThat(recovered.getGroupId()).isNotEqualTo(groupId);
+        assertThat(recovered.getQuotaBytes()).isEqualTo(1000);
+        assertThat(recovered.getStoredBytes()).isGreaterThan(2000);
+    }
+
+    @Test
+    void changeIsRefusedWhileAMemberRunsTheFirstRelease() {
+        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, "n3");
+        cluster.waitUntilHealthy("default");
+        NamespaceStatus group = cluster.getStatus("n1", "default");
+
+        assertThat(cluster.offer(group.getGroupId(), List.of(group.getPrimary()), createRequest(1000))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.UNSUPPORTED);
+        assertThat(cluster.getStatus("n1", "default").getQuotaBytes()).isEqualTo(Limits.DEFAULT_QUOTA_BYTES);
+    }
+}
