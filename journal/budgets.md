@@ -44,7 +44,8 @@ collections in 85 s, with pauses of up to 124 ms on a loaded machine. The alert 
   that followed a deletion. An unused offer now expires.
 - The etcd API counted a range that it was still assembling as unread, and closed healthy clients as stalled.
 - The scenario's native reads were never refused, because the Java client retries `OVERLOADED`. It now also sends a burst from plain
-  sockets, and requires refusals that name a budget.
+  sockets, and requires refusals that name a budget. Bursts of ranges got none, since a node starts no range for a connection with unsent
+  responses, so they read single values of 1 MiB.
 - The etcd API put the budget in the description of a refused write, where clients expect etcd's text. It is now only in the trailer.
 - Forced recovery held a serialized and a loaded copy of a replica, with no reservation. It now frees the first while it loads the second.
 - The first form of the scenario used automatic placement. With zones of 2, 2 and 1 nodes, the single node was in every group and

@@ -23,6 +23,7 @@ import io.viewstamp.testkit.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -234,9 +235,12 @@ final class FullNodes implements Scenario {
         }
     }
 
-    /** The Java client limits its open reads and retries refused ones, so only plain sockets can observe a refusal. */
+    /**
+     * The Java client retries refusals, so only plain sockets can observe them. They read one large key, because a node
+     * starts no range for a connection with unsent responses, which keeps ranges below the budgets.
+     */
     private static void exhaustReadBuffers(ScenarioRun run) {
-        String name = NAMESPACES.getFirst();
+        String name = NAMESPACES.get(Arrays.stream(VALUE_BYTES).boxed().toList().indexOf(Limits.MAX_VALUE_BYTES));
         long groupId = run.cluster.getStatus().getNamespacesList().stream()
                 .filter(group -> group.getName().equals(name))
                 .findFirst()
@@ -244,10 +248,7 @@ final class FullNodes implements Scenario {
                 .getGroupId();
         Request read = Request.newBuilder()
                 .setGroupId(groupId)
-                .setRange(RangeRequest.newBuilder()
-                        .setKey(ALL_KEYS.start())
-                        .setRangeEnd(ALL_KEYS.end())
-                        .setLimit(BATCH_BYTES / VALUE_BYTES[0]))
+                .setRange(RangeRequest.newBuilder().setKey(ByteString.copyFromUtf8("k0")))
                 .build();
         AtomicLong refusedCount = new AtomicLong();
         Polling.waitUntil("a buffer budget to refuse a native read", TIMEOUT, () -> {
