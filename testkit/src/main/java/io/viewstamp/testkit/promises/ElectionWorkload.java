@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.promises;
 
+import io.viewstamp.testkit.promises.Event.Renewal;
+import java.util.function.BooleanSupplier;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leader;
 import io.viewstamp.client.Leadership;
@@ -24,6 +26,7 @@ final class ElectionWorkload {
     static final String EPHEMERAL_KEYS = "ephemeral/";
     static final Duration TTL = Duration.ofSeconds(2);
 
+    private static final String RENEWED_ELECTION = "renewed";
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
     private static final String FENCED_KEY = RecordingNamespace.DATA + "fenced";
 
@@ -59,6 +62,31 @@ final class ElectionWorkload {
         } catch (CompletionException e) {
             throw e.getCause() instanceof ViewstampException cause ? cause : e;
         }
+    }
+
+    /** Campaigns in a second election, and leads until isHolding is false or the grant is lost. */
+    void holdRenewedGrant(BooleanSupplier isHolding) {
+        try (Session session = namespace.getNamespace().openSession(TTL)) {
+            session.tryCampaign(RENEWED_ELECTION, namespace.getClientName(), TTL)
+                    .ifPresent(leadership -> recordRenewals(leadership, isHolding));
+        }
+        Workers.sleepMillis(100);
+    }
+
+    private void recordRenewals(Leadership leadership, BooleanSupplier isHolding) {
+        GrantSampler sampler = new GrantSampler(record, namespace, leadership.getFencingToken());
+        long startNanos = record.getNanos();
+        long deadlineNanos = leadership.getDeadlineNanos();
+        while (sampler.takeSample(leadership::isLeader) && isHolding.getAsBoolean()) {
+            Workers.sleepMillis(5);
+            // A renewal adds a third of the TTL. The threshold ignores adjustments of the clock.
+            if (leadership.getDeadlineNanos() - deadlineNanos > TTL.toNanos() / 10) {
+                record.addEvent(new Renewal(namespace.endCall(startNanos)));
+                startNanos = record.getNanos();
+                deadlineNanos = leadership.getDeadlineNanos();
+            }
+        }
+        sampler.recordGrant(false, false, Event.NEVER);
     }
 
     void readLeader(Random random) {

@@ -10,7 +10,11 @@ sealed interface Event {
     long NEVER = Long.MAX_VALUE;
 
     /** The start is taken before the call and the end after it, so the interval contains the real one. */
-    record Call(String client, String namespace, long startNanos, long endNanos) {}
+    record Call(String client, String namespace, long startNanos, long endNanos) {
+        boolean isInside(Call window) {
+            return startNanos >= window.startNanos && endNanos <= window.endNanos && client.equals(window.client) && namespace.equals(window.namespace);
+        }
+    }
 
     enum Outcome {
         OK,
@@ -102,6 +106,40 @@ sealed interface Event {
 
     /** An interval in which one client could reach no quorum that is allowed to serve the namespace. */
     record RefusalWindow(Promise promise, Call interval) implements Event {}
+
+    /** An interval in which one client could reach only one node, which was a backup of the namespace. */
+    record BackupWindow(Call interval) implements Event {}
+
+    /** An interval in which a watch received events. */
+    record WatchDelivery(Call interval) implements Event {}
+
+    /** An interval in which an acknowledged renewal advanced a leadership deadline. */
+    record Renewal(Call interval) implements Event {}
+
+    /** Summarizes a state that is too large to record. byteCount is the size of its keys and values. */
+    record BulkSize(long keyCount, long byteCount) {
+        static final BulkSize EMPTY = new BulkSize(0, 0);
+    }
+
+    /**
+     * The keys of {@link BulkWriter} from revision until the next state.
+     *
+     * @param sizes has several elements, and acknowledgedNanos is {@link #NEVER}, if the revision of a change is unknown
+     */
+    record BulkState(long revision, long acknowledgedNanos, List<BulkSize> sizes, boolean ephemeral) implements Event {}
+
+    enum BulkReadKind {
+        LIST,
+        TRANSACTION,
+        CACHE,
+        WATCH,
+        BACKUP
+    }
+
+    record BulkRead(Call call, BulkReadKind kind, long revision, BulkSize size) implements Event {}
+
+    /** The end of a reader. The interval idle starts no later than its last progress. */
+    record ReaderEnd(Call idle, BulkReadKind kind, long idleTimeoutNanos, boolean compacted) implements Event {}
 
     /** The namespace was replaced by a new group, no earlier than startNanos. */
     record Replacement(Promise promise, String namespace, long startNanos) implements Event {}

@@ -1,6 +1,5 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.testkit.promises.Event.Call;
 import io.viewstamp.testkit.promises.Event.Observation;
 import io.viewstamp.testkit.promises.Event.Read;
 import io.viewstamp.testkit.promises.Event.RefusalWindow;
@@ -21,12 +20,12 @@ final class FaultChecks {
                 continue;
             }
             for (Read read : reads) {
-                if (isInside(read.call(), window.interval())) {
+                if (read.call().isInside(window.interval())) {
                     verdict.addCase(!read.outcome().isAnswered(), "a read was served without a quorum", read, window);
                 }
             }
             for (Write write : writes) {
-                if (isInside(write.call(), window.interval())) {
+                if (write.call().isInside(window.interval())) {
                     verdict.addCase(
                             !write.outcome().isAnswered(), "a write was served without a quorum", write, window);
                 }
@@ -47,12 +46,5 @@ final class FaultChecks {
             }
         }
         return verdict;
-    }
-
-    private static boolean isInside(Call call, Call window) {
-        return call.startNanos() >= window.startNanos()
-                && call.endNanos() <= window.endNanos()
-                && call.client().equals(window.client())
-                && call.namespace().equals(window.namespace());
     }
 }

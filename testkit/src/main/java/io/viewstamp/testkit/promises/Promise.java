@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.promises;
 
+import io.viewstamp.testkit.promises.Event.BulkReadKind;
 import io.viewstamp.testkit.promises.Event.ReadKind;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -20,7 +21,17 @@ enum Promise {
     CLIENT_ORDER,
     NOT_APPLIED,
     WATCHES,
+    LARGE_REVISION_READS,
+    LARGE_REVISION_WATCHES,
+    LARGE_REVISION_BACKUPS,
+    RETAINED_HISTORY,
+    READS_THROUGH_BACKUPS,
+    WRITES_THROUGH_BACKUPS,
+    WATCHES_THROUGH_BACKUPS,
+    GRANTS_THROUGH_BACKUPS,
+    RENEWALS_THROUGH_BACKUPS,
     MINORITY_REFUSES,
+    MINORITY_BACKUP_REFUSES,
     RECOVERING_REPLICA_REFUSES,
     NEW_REPLICA_REFUSES,
     ONE_GROUP,
@@ -41,7 +52,11 @@ enum Promise {
     SHARD_EVICTION,
     SHARD_PINNING,
     SHARD_RESIZING,
+    SHARD_RESERVATION,
+    SHARD_CAPACITY,
+    SHARD_ACQUISITION_FAILURE,
     SHARD_OBSERVATIONS,
+    SESSIONS_SURVIVE_OUTAGES,
     EPHEMERAL_KEYS,
     REPLACEMENT_ENDS_SESSIONS,
     BACKUP_CONTENT,
@@ -76,7 +91,16 @@ enum Promise {
             case HISTORICAL_READS -> ReadChecks.checkReads(record, log, Set.of(ReadKind.HISTORICAL));
             case CONSISTENT_CACHE -> ReadChecks.checkReads(record, log, Set.of(ReadKind.CACHE));
             case WATCHES -> ReadChecks.checkWatches(record, log);
-            case MINORITY_REFUSES, RECOVERING_REPLICA_REFUSES, NEW_REPLICA_REFUSES ->
+            case LARGE_REVISION_READS -> BulkChecks.checkReads(record, this, Set.of(BulkReadKind.LIST, BulkReadKind.TRANSACTION, BulkReadKind.CACHE));
+            case LARGE_REVISION_WATCHES -> BulkChecks.checkReads(record, this, Set.of(BulkReadKind.WATCH));
+            case LARGE_REVISION_BACKUPS -> BulkChecks.checkReads(record, this, Set.of(BulkReadKind.BACKUP));
+            case RETAINED_HISTORY -> BulkChecks.checkRetainedHistory(record);
+            case READS_THROUGH_BACKUPS -> CoverageChecks.checkReads(record);
+            case WRITES_THROUGH_BACKUPS -> CoverageChecks.checkWrites(record);
+            case WATCHES_THROUGH_BACKUPS -> CoverageChecks.checkWatches(record);
+            case GRANTS_THROUGH_BACKUPS -> CoverageChecks.checkGrants(record);
+            case RENEWALS_THROUGH_BACKUPS -> CoverageChecks.checkRenewals(record);
+            case MINORITY_REFUSES, MINORITY_BACKUP_REFUSES, RECOVERING_REPLICA_REFUSES, NEW_REPLICA_REFUSES ->
                 FaultChecks.checkRefusals(record, this);
             case ONE_LEADER -> LeadershipChecks.checkExclusion(record, false);
             case ONE_SHARD_OWNER -> LeadershipChecks.checkExclusion(record, true);
@@ -95,7 +119,11 @@ enum Promise {
                     SHARD_EVICTION,
                     SHARD_PINNING,
                     SHARD_RESIZING,
+                    SHARD_RESERVATION,
+                    SHARD_CAPACITY,
+                    SHARD_ACQUISITION_FAILURE,
                     SHARD_OBSERVATIONS,
+                    SESSIONS_SURVIVE_OUTAGES,
                     EPHEMERAL_KEYS,
                     REPLACEMENT_ENDS_SESSIONS,
                     BACKUP_CONTENT,

@@ -20,6 +20,12 @@ final class PromiseRun {
     private static final Logger LOG = LoggerFactory.getLogger(PromiseRun.class);
     static final List<String> CLIENT_NAMES = List.of("c1", "c2", "c3");
 
+    /** The documented time for which a reader without progress keeps its history. */
+    private static final Duration READER_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration SURVIVING_TTL = Duration.ofSeconds(10);
+    private static final String SURVIVING_KEY = "surviving";
+
     private final RunRecord record;
     private final TestCluster target;
     private final Random random;
@@ -68,6 +74,11 @@ final class PromiseRun {
     }
 
     private void startLoad() {
+        for (String name : TestCluster.NAMESPACES) {
+            // No network fault affects this client, so only faults of the cluster can delay its renewals.
+            Namespace namespace = target.getCluster().getClient().getNamespace(name);
+            namespace.withSession(namespace.openSession(SURVIVING_TTL)).put(SURVIVING_KEY, "");
+        }
         for (String client : CLIENT_NAMES) {
             for (String name : TestCluster.NAMESPACES) {
                 RecordingNamespace namespace = target.getNamespace(client, name);
@@ -82,6 +93,7 @@ final class PromiseRun {
                     WatchWorkload watch = new WatchWorkload(record, workers, namespace);
                     workers.startWorker(prefix + "-watch", watch::runWatch);
                     workers.startWorker(prefix + "-cache", watch::runCacheAndObserver);
+                    workers.startWorker(prefix + "-successor", _ -> election.holdRenewedGrant(() -> false));
                 }
             }
             workers.startWorker(client + "-shards", createShardWorkload(client)::runStep);
@@ -96,6 +108,17 @@ final class PromiseRun {
         KeyWorkload large = new KeyWorkload(target.getNamespace(CLIENT_NAMES.getFirst(), TestCluster.MOVING));
         workers.startWorker("large-writer", large::writeLargeKey);
         workers.startWorker("large-reader", large::listLargeKeys);
+        for (String name : TestCluster.LOADED_NAMESPACES) {
+            workers.startWorker(name + "-backup", new BackupMemberWorkload(record, workers, target.getCluster(), name)::runStep);
+        }
+        startBulkLoad();
+    }
+
+    private void startBulkLoad() {
+        Namespace written = target.getClient(CLIENT_NAMES.getFirst()).getNamespace(TestCluster.BULK);
+        workers.startWorker("bulk-writer", new BulkWriter(record, written)::runStep);
+        String reader = CLIENT_NAMES.getLast();
+        new BulkReader(record, workers, target.getClient(reader), target.getNamespace(reader, TestCluster.BULK), READER_IDLE_TIMEOUT).startWorkers();
     }
 
     private ShardWorkload createShardWorkload(String client) {
@@ -104,12 +127,14 @@ final class PromiseRun {
 
     private void injectFaults(Duration faultDuration, boolean forcedRecovery) {
         RefusalScenarios refusals = new RefusalScenarios(record, target, random);
-        ReplacementScenarios replacements = new ReplacementScenarios(record, target);
+        ReplacementScenarios replacements = new ReplacementScenarios(record, target, "replaced");
+        ReplacementScenarios deletions = new ReplacementScenarios(record, target, "recreated");
         RandomFaults randomFaults = new RandomFaults(record, target, random, CLIENT_NAMES);
         CompletableFuture<Void> commands = CompletableFuture.runAsync(
                 new CommandProbe(record, target.getCluster())::probeHealthyCluster, Thread::startVirtualThread);
-        replacements.recreateNamespace();
+        CompletableFuture<Void> recreation = CompletableFuture.runAsync(deletions::recreateNamespace, Thread::startVirtualThread);
         replacements.restoreNamespace();
+        recreation.join();
         commands.join();
 
         List<Runnable> faults = new ArrayList<>(List.of(
@@ -134,9 +159,19 @@ final class PromiseRun {
     }
 
     private void injectFault(Runnable fault) {
+        CompletableFuture<Void> transfer = transferBulkPrimary();
         fault.run();
         target.healCluster();
+        RandomFaults.waitForAdminCall(record, transfer);
         Workers.sleepMillis(random.nextInt(500));
+    }
+
+    /** Gives the large revisions a view change also during a fault that spares their primary. */
+    private CompletableFuture<Void> transferBulkPrimary() {
+        String successor = target.getMembers(TestCluster.BULK).getLast();
+        return CompletableFuture.runAsync(
+                () -> target.getCluster().getAdmin().withTimeout(Duration.ofSeconds(2)).transferPrimary(TestCluster.BULK, successor),
+                Thread::startVirtualThread);
     }
 
     /** In a short run, faults can interrupt every attempt of a scenario. */
@@ -173,6 +208,8 @@ final class PromiseRun {
                     .entries()
                     .isEmpty());
             record.addObservation(Promise.EPHEMERAL_KEYS, "all keys of dead clients left " + name, true, expired);
+            boolean present = Workers.retryCall(() -> reader.getNamespace().get(SURVIVING_KEY)).isPresent();
+            record.addObservation(Promise.SESSIONS_SURVIVE_OUTAGES, "the first session of " + name + " exists", true, present);
         }
     }
 }

@@ -109,7 +109,7 @@ final class RandomFaults {
 
     private Runnable chooseReconfiguration() {
         Admin admin = cluster.getAdmin();
-        String namespace = chooseElement(List.of(TestCluster.MOVING, TestCluster.WIDE));
+        String namespace = chooseElement(List.of(TestCluster.MOVING, TestCluster.WIDE, TestCluster.BULK));
         List<String> members = target.getMembers(namespace);
         int choice = random.nextInt(4);
         if (choice == 0) {
@@ -241,7 +241,7 @@ final class RandomFaults {
     private List<LocalNode> chooseNodes(int nodeCount) {
         List<LocalNode> nodes = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(nodes, random);
-        LocalNode primary = cluster.findPrimary(chooseElement(TestCluster.NAMESPACES));
+        LocalNode primary = cluster.findPrimary(chooseElement(TestCluster.LOADED_NAMESPACES));
         Collections.swap(nodes, 0, nodes.indexOf(primary));
         return List.copyOf(nodes.subList(0, nodeCount));
     }

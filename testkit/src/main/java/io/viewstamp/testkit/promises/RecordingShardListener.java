@@ -26,6 +26,8 @@ final class RecordingShardListener implements ShardListener {
     private final Map<Integer, GrantSampler> samplers = new ConcurrentHashMap<>();
     private volatile long earliestTimeoutNanos = Event.NEVER;
     private volatile boolean blocksReleases;
+    private volatile int firstFailingShard = Integer.MAX_VALUE;
+    private volatile boolean failedAcquisition;
     private volatile boolean revoked;
     private volatile boolean replaced;
 
@@ -44,6 +46,10 @@ final class RecordingShardListener implements ShardListener {
         GrantSampler sampler = new GrantSampler(record, namespace, FencingToken.forShard(shardSet, shard, token));
         sampler.takeSample(this::holdsGrants);
         samplers.put(shard, sampler);
+        if (shard >= firstFailingShard) {
+            failedAcquisition = true;
+            throw new IllegalStateException("injected failure of shard=" + shard);
+        }
     }
 
     @Override
@@ -88,6 +94,14 @@ final class RecordingShardListener implements ShardListener {
     void blockReleases(Duration releaseTimeout) {
         earliestTimeoutNanos = record.getNanos() + releaseTimeout.toNanos();
         blocksReleases = true;
+    }
+
+    void failAcquisitionsFrom(int shard) {
+        firstFailingShard = shard;
+    }
+
+    boolean hasFailedAcquisition() {
+        return failedAcquisition;
     }
 
     void unblockReleases() {

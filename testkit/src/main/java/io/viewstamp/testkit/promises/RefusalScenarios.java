@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.promises;
 
+import io.viewstamp.testkit.promises.Event.Write;
+import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.promises.Event.RefusalWindow;
@@ -33,15 +35,27 @@ final class RefusalScenarios {
     void isolateMinority(String companionClient) {
         String namespace = random.nextBoolean() ? TestCluster.FIXED : TestCluster.WIDE;
         List<String> members = target.getMembers(namespace);
-        List<String> minority = members.subList(0, namespace.equals(TestCluster.WIDE) ? 2 : 1);
+        // This backup of WIDE adds no member of FIXED to the minority.
+        String backup = target.getMembers(TestCluster.WIDE).stream()
+                .skip(1)
+                .filter(node -> namespace.equals(TestCluster.WIDE) || !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        List<String> minority = List.of(members.getFirst(), backup);
         RecordingNamespace probe = connectProbe(namespace);
-        record.addFault("isolate the minority " + minority + " of " + namespace + " with " + companionClient);
-        target.getProxy()
-                .partition(
-                        Stream.concat(minority.stream(), Stream.of(PROBE_CLIENT, companionClient))
-                                .toList(),
-                        target.getOtherNodeNames(minority));
-        sendProbes(Promise.MINORITY_REFUSES, probe, 6);
+        try (SingleNodeClient client = new SingleNodeClient(record, target.getCluster(), backup, TestCluster.WIDE)) {
+            Write write = client.getNamespace().insertKey(Workers.LIVENESS_TIMEOUT).join();
+            record.addObservation(Promise.AUTOMATIC_RECOVERY, "a write through " + backup, Outcome.OK, write.outcome());
+            record.addFault("isolate the minority " + minority + " of " + namespace + " with " + companionClient);
+            target.getProxy()
+                    .partition(
+                            Stream.concat(minority.stream(), Stream.of(PROBE_CLIENT, companionClient)).toList(),
+                            target.getOtherNodeNames(minority));
+            CompletableFuture<Void> backupProbes = CompletableFuture.runAsync(
+                    () -> sendProbes(Promise.MINORITY_BACKUP_REFUSES, client.getNamespace(), 6), Thread::startVirtualThread);
+            sendProbes(Promise.MINORITY_REFUSES, probe, 6);
+            backupProbes.join();
+        }
     }
 
     /**

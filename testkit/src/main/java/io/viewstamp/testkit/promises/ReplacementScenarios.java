@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.promises;
 
+import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
@@ -28,27 +29,29 @@ import java.util.concurrent.CompletableFuture;
  * then campaigns in the new group.
  */
 final class ReplacementScenarios {
-    private static final String NAMESPACE = "replaced";
-    private static final String OLD_LEADER = "old-leader";
     private static final Duration TTL = Duration.ofSeconds(3);
 
     private final RunRecord record;
     private final TestCluster target;
     private final Admin admin;
+    private final String namespaceName;
+    private final String oldLeaderName;
     private final Namespace namespace;
 
-    ReplacementScenarios(RunRecord record, TestCluster target) {
+    ReplacementScenarios(RunRecord record, TestCluster target, String namespaceName) {
         this.record = record;
         this.target = target;
+        this.namespaceName = namespaceName;
+        oldLeaderName = "old-leader-" + namespaceName;
         admin = target.getCluster().getAdmin();
-        namespace = target.getCluster().getClient().getNamespace(NAMESPACE);
-        admin.createNamespace(NAMESPACE, 3);
+        namespace = target.getCluster().getClient().getNamespace(namespaceName);
+        admin.createNamespace(namespaceName, 3);
     }
 
     void recreateNamespace() {
         replaceNamespace(Promise.TOKENS_AFTER_DELETION, () -> {
-            admin.deleteNamespace(NAMESPACE);
-            admin.createNamespace(NAMESPACE, 3);
+            admin.deleteNamespace(namespaceName);
+            admin.createNamespace(namespaceName, 3);
         });
     }
 
@@ -59,16 +62,16 @@ final class ReplacementScenarios {
         try (Session session = namespace.openSession(TTL.multipliedBy(10));
                 OutputStream output = Files.newOutputStream(file)) {
             namespace.withSession(session).put("ephemeral", "");
-            admin.backupNamespace(NAMESPACE, output, _ -> {});
+            admin.backupNamespace(namespaceName, output, _ -> {});
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
         }
         namespace.put("unsaved", "");
         // The old grant is issued after the backup, so the file does not reveal its token.
         replaceNamespace(Promise.TOKENS_AFTER_RESTORE, () -> {
-            admin.deleteNamespace(NAMESPACE);
+            admin.deleteNamespace(namespaceName);
             try {
-                admin.restoreNamespace(NAMESPACE, 3, file, _ -> {});
+                admin.restoreNamespace(namespaceName, 3, file, _ -> {});
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot read " + file, e);
             }
@@ -86,12 +89,12 @@ final class ReplacementScenarios {
                 .limit(3)
                 .toList();
         List<String> oldMajority = members.subList(0, 2);
-        admin.moveNamespace(NAMESPACE, members);
+        admin.moveNamespace(namespaceName, members);
         cluster.waitUntilHealthy();
         target.getProxy().setFaultBothWays(oldMajority, members.subList(2, 3), LinkFault.RESET);
         replaceNamespace(Promise.TOKENS_AFTER_FORCED_RECOVERY, () -> {
             oldMajority.forEach(name -> cluster.getNode(name).kill());
-            Workers.retryCall(() -> admin.forceRecovery(NAMESPACE));
+            Workers.retryCall(() -> admin.forceRecovery(namespaceName));
         });
         String value = record.createId();
         namespace.put("recovered", value);
@@ -99,7 +102,7 @@ final class ReplacementScenarios {
         for (LocalNode node : cluster.getNodes()) {
             try (ViewstampClient client = ViewstampClient.connect(node.getAddress())) {
                 Optional<Entry> entry =
-                        Workers.retryCall(() -> client.getNamespace(NAMESPACE).get("recovered"));
+                        Workers.retryCall(() -> client.getNamespace(namespaceName).get("recovered"));
                 record.addObservation(
                         Promise.ONE_GROUP,
                         "a read through " + node + " after the old majority " + oldMajority + " returned",
@@ -111,17 +114,17 @@ final class ReplacementScenarios {
 
     private void replaceNamespace(Promise promise, Runnable replacement) {
         record.addFault("replace the namespace to check " + promise.getId());
-        RecordingNamespace oldHolder = target.getNamespace(OLD_LEADER, NAMESPACE);
+        RecordingNamespace oldHolder = target.getNamespace(oldLeaderName, namespaceName);
         Watch watch = Workers.retryCall(() -> oldHolder.getNamespace().watch("unused/", _ -> {}));
         Session oldSession = Workers.retryCall(() -> oldHolder.getNamespace().openSession(TTL));
         Leadership oldGrant = winElection(oldSession);
         GrantSampler oldSampler = new GrantSampler(record, oldHolder, oldGrant.getFencingToken());
         oldSampler.takeSample(oldGrant::isLeader);
-        target.getProxy().isolate(OLD_LEADER);
-        record.addEvent(new Replacement(promise, NAMESPACE, record.getNanos()));
+        target.getProxy().isolate(oldLeaderName);
+        record.addEvent(new Replacement(promise, namespaceName, record.getNanos()));
         replacement.run();
 
-        RecordingNamespace newHolder = target.getNamespace("new-leader", NAMESPACE);
+        RecordingNamespace newHolder = target.getNamespace("new-leader", namespaceName);
         try (Session newSession =
                 Workers.retryCall(() -> newHolder.getNamespace().openSession(TTL))) {
             Leadership newGrant = winElection(newSession);
@@ -131,14 +134,14 @@ final class ReplacementScenarios {
             oldSampler.recordGrant(false, true, Event.NEVER);
             newSampler.recordGrant(false, false, Event.NEVER);
         }
-        target.getProxy().heal();
+        target.getProxy().setFaultBothWays(List.of(oldLeaderName), List.of(FaultProxy.ANY), LinkFault.NONE);
         observeError("the session", oldSession.whenEnded(), promise);
         observeError("the watch", watch.whenEnded(), promise);
     }
 
-    private static Leadership winElection(Session session) {
+    private Leadership winElection(Session session) {
         return session.tryCampaign(ElectionWorkload.ELECTION, "", Workers.LIVENESS_TIMEOUT)
-                .orElseThrow(() -> new IllegalStateException("no grant of an uncontended election in " + NAMESPACE));
+                .orElseThrow(() -> new IllegalStateException("no grant of an uncontended election in " + namespaceName));
     }
 
     private void observeError(String subject, CompletableFuture<Void> end, Promise promise) {

@@ -33,7 +33,7 @@ final class ShardScenario {
             Promise.SHARD_RELEASE_TIMEOUT,
             Promise.SHARD_EVICTION,
             Promise.SHARD_PINNING,
-            Promise.SHARD_RESIZING);
+            Promise.SHARD_RESIZING, Promise.SHARD_RESERVATION, Promise.SHARD_CAPACITY, Promise.SHARD_ACQUISITION_FAILURE);
 
     /** Outlasts most faults, so that an operation has to complete across them. */
     static final Duration LONG_TTL = Duration.ofSeconds(30);
@@ -88,9 +88,11 @@ final class ShardScenario {
             Member second = joinSet(
                     "b",
                     promise == Promise.SHARD_EVICTION ? ElectionWorkload.TTL : ttl,
-                    promise == Promise.SHARD_RELEASE_TIMEOUT
-                            ? ShardOptions.defaults().withReleaseTimeout(RELEASE_TIMEOUT)
-                            : ShardOptions.defaults());
+                    switch (promise) {
+ case SHARD_RELEASE_TIMEOUT -> ShardOptions.defaults().withReleaseTimeout(RELEASE_TIMEOUT);
+ case SHARD_RESERVATION -> ShardOptions.defaults().withRejoinTimeout(Duration.ofHours(1));
+ default -> ShardOptions.defaults();
+ });
             expectCondition(
                     Promise.ALL_SHARDS_OWNED,
                     "an even split",
@@ -101,6 +103,9 @@ final class ShardScenario {
                 case SHARD_EVICTION -> checkEviction(first, second);
                 case SHARD_PINNING -> checkPinning(second);
                 case SHARD_RESIZING -> checkResizing();
+                case SHARD_RESERVATION -> checkReservation(first, second);
+                case SHARD_CAPACITY -> checkCapacity();
+                case SHARD_ACQUISITION_FAILURE -> checkAcquisitionFailure(first, second);
                 default -> throw new IllegalArgumentException("promise=" + promise + " has no shard scenario");
             }
             expectCondition(
@@ -177,6 +182,41 @@ final class ShardScenario {
                 promise,
                 "exactly the shards of the new count are owned",
                 () -> List.copyOf(getOwnedTokens().keySet()).equals(shards));
+    }
+
+    private void checkReservation(Member bystander, Member stopped) {
+        Map<Integer, Long> bystanderTokens = bystander.getTokens();
+        List<Integer> shards = stopped.membership().getOwnedShards();
+        stopped.membership().leave();
+        Workers.sleepMillis(random.nextInt(2000));
+        boolean isReserved = bystander.getTokens().equals(bystanderTokens);
+        Member restarted = joinSet("b", ttl, ShardOptions.defaults());
+        expectCondition(
+                promise,
+                "the shards stayed reserved until their worker returned",
+                () -> restarted.membership().getOwnedShards().equals(shards) && bystander.getTokens().equals(bystanderTokens)
+                        && isReserved);
+    }
+
+    private void checkCapacity() {
+        Member weighted = joinSet("c", ttl, ShardOptions.defaults().withWeight(SHARD_COUNT - 2));
+        expectCondition(promise, "the shards followed the weights", () -> weighted.countShards() == SHARD_COUNT - 2);
+        Member limited = joinSet("d", ttl, ShardOptions.defaults().withWeight(100).withMaxShards(1));
+        List.of("a", "b", "c").forEach(worker -> applyChange(() -> admin.drainWorker(worker)));
+        expectCondition(
+                promise,
+                "the only active worker owns its maximum of one shard",
+                () -> limited.countShards() == 1 && getOwnedTokens().size() == 1);
+    }
+
+    private void checkAcquisitionFailure(Member healthy, Member failing) {
+        failing.listener().failAcquisitionsFrom(SHARD_COUNT);
+        applyChange(() -> admin.resize(2 * SHARD_COUNT));
+        expectCondition(
+                promise,
+                "the shards whose onAcquired threw went to the other worker",
+                () -> failing.listener().hasFailedAcquisition()
+                        && IntStream.range(SHARD_COUNT, 2 * SHARD_COUNT).allMatch(healthy.membership()::isOwner));
     }
 
     private RecordingNamespace connectClient() {

@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The cluster of a run with its clients, and the steps that faults and scenarios share. For the fault thread only. */
+/** The cluster of a run with its clients, and the steps that faults and scenarios share. */
 final class TestCluster implements AutoCloseable {
     /** Three members; no background reconfiguration touches it, so scenarios can rely on its membership. */
     static final String FIXED = "fixed";
@@ -28,7 +28,13 @@ final class TestCluster implements AutoCloseable {
     /** Always five members, so any two nodes are a minority. */
     static final String WIDE = "wide";
 
+    /** Five members, and only the keys of {@link BulkWriter}. */
+    static final String BULK = "bulk";
+
+    /** The namespaces in which every key is recorded. */
     static final List<String> NAMESPACES = List.of(FIXED, MOVING, WIDE);
+
+    static final List<String> LOADED_NAMESPACES = List.of(FIXED, MOVING, WIDE, BULK);
     static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
 
     private final RunRecord record;
@@ -46,8 +52,8 @@ final class TestCluster implements AutoCloseable {
 
     void createNamespaces() {
         cluster.getAdmin().setBalancerPaused(true);
-        for (String name : NAMESPACES) {
-            int replicaCount = name.equals(WIDE) ? 5 : 3;
+        for (String name : LOADED_NAMESPACES) {
+            int replicaCount = name.equals(WIDE) || name.equals(BULK) ? 5 : 3;
             groupIds.put(
                     name, cluster.getAdmin().createNamespace(name, replicaCount).getGroupId());
         }
@@ -63,12 +69,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Returns the client that the proxy knows as clientName. */
-    ViewstampClient getClient(String clientName) {
+    synchronized ViewstampClient getClient(String clientName) {
         return clients.computeIfAbsent(
                 clientName, _ -> cluster.newProxiedClientBuilder(clientName).build());
     }
 
-    RecordingNamespace getNamespace(String clientName, String namespace) {
+    synchronized RecordingNamespace getNamespace(String clientName, String namespace) {
         return namespaces.computeIfAbsent(
                 List.of(clientName, namespace),
                 _ -> new RecordingNamespace(
@@ -115,7 +121,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Drops all clients without closing their sessions. */
-    void abortClients() {
+    synchronized void abortClients() {
         clients.values().forEach(ViewstampClient::abort);
         clients.clear();
         namespaces.clear();

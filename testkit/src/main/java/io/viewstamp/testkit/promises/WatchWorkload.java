@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.promises;
 
+import io.viewstamp.testkit.promises.Event.WatchDelivery;
+import java.util.function.BooleanSupplier;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.PrefixCache;
@@ -44,6 +46,10 @@ final class WatchWorkload {
             completeRevision = Math.max(completeRevision, revision);
         }
 
+        synchronized int getChangeCount() {
+            return changes.size();
+        }
+
         synchronized long getCompleteRevision() {
             return completeRevision;
         }
@@ -76,6 +82,8 @@ final class WatchWorkload {
         try (Watch watch =
                 namespace.getNamespace().watch(KeyRange.prefix(RecordingNamespace.DATA), startRevision, collector)) {
             while (workers.isRunning() && !watch.whenEnded().isDone()) {
+                long startNanos = record.getNanos();
+                int changeCount = collector.getChangeCount();
                 boolean paused = random.nextInt(20) == 0;
                 if (paused) {
                     watch.pause();
@@ -85,17 +93,24 @@ final class WatchWorkload {
                     watch.resume();
                 }
                 watch.requestProgress();
+                if (collector.getChangeCount() > changeCount) {
+                    record.addEvent(new WatchDelivery(namespace.endCall(startNanos)));
+                }
             }
             long lastRevision =
                     namespace.readKey(KeyWorkload.REGISTERS + 0, TIMEOUT).revision();
-            boolean finished = Workers.waitUntil(() -> {
-                watch.requestProgress();
-                return watch.whenEnded().isDone() || collector.getCompleteRevision() >= lastRevision;
-            });
-            record.addObservation(Promise.AUTOMATIC_RECOVERY, "a watch catches up or reports an error", true, finished);
+            observeCatchUp(record, watch, () -> collector.getCompleteRevision() >= lastRevision);
         } finally {
             record.addEvent(collector.createStream(start.call(), startRevision));
         }
+    }
+
+    static void observeCatchUp(RunRecord record, Watch watch, BooleanSupplier isCurrent) {
+        boolean finished = Workers.waitUntil(() -> {
+            watch.requestProgress();
+            return watch.whenEnded().isDone() || isCurrent.getAsBoolean();
+        });
+        record.addObservation(Promise.AUTOMATIC_RECOVERY, "a watch catches up or reports an error", true, finished);
     }
 
     void runCacheAndObserver(Random random) {

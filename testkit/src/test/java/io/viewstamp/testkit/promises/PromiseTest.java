@@ -2,6 +2,16 @@ package io.viewstamp.testkit.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.testkit.promises.Event.BackupWindow;
+import io.viewstamp.testkit.promises.Event.BulkRead;
+import io.viewstamp.testkit.promises.Event.BulkReadKind;
+import io.viewstamp.testkit.promises.Event.BulkSize;
+import io.viewstamp.testkit.promises.Event.BulkState;
+import io.viewstamp.testkit.promises.Event.ReaderEnd;
+import io.viewstamp.testkit.promises.Event.Renewal;
+import io.viewstamp.testkit.promises.Event.WatchDelivery;
+import java.util.ArrayList;
+import java.util.Collections;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.testkit.promises.Event.Call;
 import io.viewstamp.testkit.promises.Event.Change;
@@ -120,6 +130,28 @@ class PromiseTest {
                 new LeaderRead(createCall(40, 45), ELECTION, 1));
     }
 
+    @Test
+    void rejectsListFromBeforeAcknowledgedDeletion() {
+        assertViolation(Promise.LARGE_REVISION_READS, createLargeDeletion(BulkReadKind.LIST, 1, 1000).toArray(Event[]::new));
+    }
+
+    @Test
+    void rejectsPartOfEndedSessionsKeys() {
+        assertViolation(
+                Promise.LARGE_REVISION_READS,
+                new BulkState(2, Event.NEVER, List.of(new BulkSize(1000, 1000), BulkSize.EMPTY), true),
+                new BulkRead(createCall(30, 35), BulkReadKind.CACHE, 3, new BulkSize(400, 400)));
+    }
+
+    @Test
+    void rejectsBackupWithEphemeralKeys() {
+        BulkSize size = new BulkSize(1000, 1000);
+        assertViolation(
+                Promise.LARGE_REVISION_BACKUPS,
+                new BulkState(1, 10, List.of(size), true),
+                new BulkRead(createCall(30, 35), BulkReadKind.BACKUP, 1, size));
+    }
+
     private static List<Event> buildEvents(Promise promise, boolean valid) {
         Write first = createPut(10, "a", Outcome.OK, 1);
         Write second = createPut(20, "b", Outcome.OK, 2);
@@ -173,7 +205,18 @@ class PromiseTest {
                         valid
                                 ? createStream(new Change("k", "a", 1), new Change("k", "b", 2))
                                 : createStream(new Change("k", "b", 2)));
-            case MINORITY_REFUSES, RECOVERING_REPLICA_REFUSES, NEW_REPLICA_REFUSES ->
+            case LARGE_REVISION_READS -> createLargeDeletion(BulkReadKind.LIST, 2, valid ? 0 : 400);
+            case LARGE_REVISION_WATCHES -> createLargeDeletion(BulkReadKind.WATCH, 1, valid ? 1000 : 400);
+            case LARGE_REVISION_BACKUPS -> createLargeDeletion(BulkReadKind.BACKUP, 2, valid ? 0 : 400);
+            case RETAINED_HISTORY -> List.of(
+                    new ReaderEnd(createCall(0, 5), BulkReadKind.LIST, 30, false),
+                    new ReaderEnd(createCall(0, valid ? 31 : 29), BulkReadKind.WATCH, 30, true));
+            case READS_THROUGH_BACKUPS -> repeatInWindow(createRead(10, ReadKind.KEY, 0), valid);
+            case WRITES_THROUGH_BACKUPS -> repeatInWindow(first, valid);
+            case WATCHES_THROUGH_BACKUPS -> repeatInWindow(new WatchDelivery(createCall(10, 15)), valid);
+            case GRANTS_THROUGH_BACKUPS -> repeatInWindow(firstGrant, valid);
+            case RENEWALS_THROUGH_BACKUPS -> repeatInWindow(new Renewal(createCall(10, 15)), valid);
+            case MINORITY_REFUSES, MINORITY_BACKUP_REFUSES, RECOVERING_REPLICA_REFUSES, NEW_REPLICA_REFUSES ->
                 List.of(
                         new RefusalWindow(promise, createCall(0, 100)),
                         createPut(10, "a", Outcome.UNKNOWN, 0),
@@ -201,7 +244,11 @@ class PromiseTest {
                     SHARD_EVICTION,
                     SHARD_PINNING,
                     SHARD_RESIZING,
+                    SHARD_RESERVATION,
+                    SHARD_CAPACITY,
+                    SHARD_ACQUISITION_FAILURE,
                     SHARD_OBSERVATIONS,
+                    SESSIONS_SURVIVE_OUTAGES,
                     EPHEMERAL_KEYS,
                     REPLACEMENT_ENDS_SESSIONS,
                     BACKUP_CONTENT,
@@ -209,6 +256,21 @@ class PromiseTest {
                     AUTOMATIC_RECOVERY ->
                 List.of(new Observation(promise, "subject", List.of("3", "4"), valid ? "4" : "0"));
         };
+    }
+
+    /** Unless isCovered, the node stops being a backup before the event ends. */
+    private static List<Event> repeatInWindow(Event event, boolean isCovered) {
+        List<Event> events = new ArrayList<>(Collections.nCopies(CoverageChecks.MIN_CALL_COUNT, event));
+        events.add(new BackupWindow(createCall(0, isCovered ? 100 : 12)));
+        return events;
+    }
+
+    /** Revision 1 has 1,000 keys, revision 2 deletes them, and then the read starts. */
+    private static List<Event> createLargeDeletion(BulkReadKind kind, long readRevision, long readKeyCount) {
+        return List.of(
+                new BulkState(1, 10, List.of(new BulkSize(1000, 1000)), false),
+                new BulkState(2, 20, List.of(BulkSize.EMPTY), false),
+                new BulkRead(createCall(30, 35), kind, readRevision, new BulkSize(readKeyCount, readKeyCount)));
     }
 
     private static void assertViolation(Promise promise, Event... events) {
