@@ -19,7 +19,9 @@ depends on a pin. Tracing the clients showed that the pinned revision alone is n
 
 - A client resumes after what it has received, not after what the node has sent. So 16 MiB before the oldest pin stay too.
 - The last page may be requested again, and a watch often follows it. So a released pin lasts 5 s more.
-- A new primary has no pins. It pins what it inherits for 5 s, or for 30 s if the size shows that there was a pin.
+- Every member reports its own readers' oldest pin to all others. At first only backups reported, to the primary, and a backup file that
+  paused for 12 s between two pages failed when the primary was killed under 8 MB/s of writes. Reported pins are not passed on, or two members would renew each other's forever.
+- A restart loses the reported pins too. So a new primary pins what it inherits for 5 s, or for 30 s if the size shows that there was a pin.
 - A watcher that is between two nodes during a large deletion has no pin at all. The bytes by which the keys have shrunk in the last
   30 s are therefore added to the limits. They have only moved into the history. At first a compaction's margin of an eighth
   applied to that sum, which removed the whole deletion as soon as other writes reached the limit. Six million keys on large nodes did not

@@ -44,7 +44,7 @@ final class Compactor {
         this.log = log;
         long historyBytes = keys.history.getBytesFrom(0);
         if (historyBytes > 0) {
-            // The pins of the previous primary are lost. A history above the limit shows that it had some.
+            // A restart loses all reported pins. A history above the limit shows that there were some.
             pins.addUnownedPin(
                     keys.getCompactRevision(),
                     historyBytes > 2 * options.maxHistoryBytes()

@@ -27,6 +27,8 @@ public final class HistoryPins {
     /** Identifies the request for the next page of a listing by the bound at which it continues. */
     private record NextPage(long revision, int boundHash) {}
 
+    private record Member(String node) {}
+
     private final ServiceContext context;
     private final NamespaceOptions options;
     private final Map<Object, Pin> pinsByOwner = new HashMap<>();
@@ -45,21 +47,35 @@ public final class HistoryPins {
 
     /** Returns the oldest revision that a local reader or another member needs, or {@link #NO_REVISION}. */
     public long getOldestPinnedRevision() {
+        return findOldestRevision(true);
+    }
+
+    /** Returns the same without the pins of other members, which would never expire if they were reported back. */
+    public long getOldestLocalRevision() {
+        return findOldestRevision(false);
+    }
+
+    private long findOldestRevision(boolean includesMembers) {
         if (pinsByRevision.isEmpty() && unownedPins.isEmpty()) {
             return NO_REVISION;
         }
         removeExpiredPins();
-        long revision =
-                pinsByRevision.isEmpty() ? NO_REVISION : pinsByRevision.first().revision();
+        long revision = NO_REVISION;
+        for (Pin pin : pinsByRevision) {
+            if (includesMembers || !(pin.owner() instanceof Member)) {
+                revision = pin.revision();
+                break;
+            }
+        }
         for (long unownedRevision : unownedPins.values()) {
             revision = Math.min(revision, unownedRevision);
         }
         return revision;
     }
 
-    /** Replaces what member {@code node} last reported as its {@link #getOldestPinnedRevision}. */
+    /** Replaces what member {@code node} last reported as its {@link #getOldestLocalRevision}. */
     public void setMemberPin(String node, long revision, long timeoutMillis) {
-        setPin(node, revision, timeoutMillis);
+        setPin(new Member(node), revision, timeoutMillis);
     }
 
     /** Replaces the pin of {@code owner} without a delay; {@link #NO_REVISION} removes it. */

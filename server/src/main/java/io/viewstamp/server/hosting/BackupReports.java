@@ -7,7 +7,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** Only the primary compacts history and expires sessions, so a backup with clients tells it what they still need. */
+/**
+ * Only the primary compacts history and expires sessions, so a backup with clients tells it what they still need. Pins go
+ * from every member to all others, so that the next primary has those of a failed one.
+ */
 final class BackupReports {
     private static final int TICKS_PER_REPORT = 10;
 
@@ -44,13 +47,17 @@ final class BackupReports {
                 TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(renewal.getDelayMillis())), nowNanos);
     }
 
-    /** Called on a backup's ticks, with its oldest pinned revision. */
-    void sendReports(long revision, Consumer<ServingMessage.Builder> sender) {
+    /** Called on the ticks of any member, with the oldest revision that its own readers have pinned. */
+    void sendPin(long revision, Consumer<ServingMessage.Builder> sender) {
         if (revision < reportedRevision
                 || (reportedRevision != HistoryPins.NO_REVISION && ++tickCount % TICKS_PER_REPORT == 0)) {
             reportedRevision = revision;
             sender.accept(ServingMessage.newBuilder().setPinnedRevision(revision));
         }
+    }
+
+    /** Called on a backup's ticks. */
+    void sendBacklog(Consumer<ServingMessage.Builder> sender) {
         long nowNanos = nanoClock.getAsLong();
         if (nodeBacklog.exists(nowNanos)
                 && renewingUntilNanos - nowNanos > 0

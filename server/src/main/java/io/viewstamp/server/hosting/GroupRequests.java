@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -209,11 +210,13 @@ final class GroupRequests {
         if (forwarder.checkTimeout()) {
             group.callReplica(Replica::probePrimary);
         }
-        String primary = callers.isEmpty() ? null : group.findPrimaryForForwarding();
+        if (callers.isEmpty() || group.getState().getFeatureLevel() == FeatureLevel.INITIAL) {
+            return;
+        }
+        reports.sendPin(group.getState().getService().getHistoryPins().getOldestLocalRevision(), group::broadcastServingMessage);
+        String primary = group.findPrimaryForForwarding();
         if (primary != null) {
-            reports.sendReports(
-                    group.getState().getService().getHistoryPins().getOldestPinnedRevision(),
-                    report -> group.sendServingMessage(primary, report));
+            reports.sendBacklog(report -> group.sendServingMessage(primary, report));
         }
     }
 

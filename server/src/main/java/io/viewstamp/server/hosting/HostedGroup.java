@@ -455,6 +455,15 @@ final class HostedGroup implements ReplicaHost {
                 : null;
     }
 
+    /** Sends {@code message} to the other reachable members. */
+    void broadcastServingMessage(ServingMessage.Builder message) {
+        if (report != null) {
+            report.configuration().members().stream()
+                    .filter(node -> !node.equals(context.nodeName()) && isReachable(node))
+                    .forEach(node -> sendServingMessage(node, message));
+        }
+    }
+
     void sendServingMessage(String node, ServingMessage.Builder message) {
         context.transport().sendServingMessage(loop, node, groupId, message.build());
     }

@@ -22,7 +22,8 @@ class BackupReportsTest {
     private void runTicks(int tickCount, long pinnedRevision) {
         for (int index = 0; index < tickCount; index++) {
             nowNanos += TICK_NANOS;
-            backup.sendReports(pinnedRevision, message -> {
+            backup.sendPin(pinnedRevision, message -> messages.add(message.build()));
+            backup.sendBacklog(message -> {
                 messages.add(message.build());
                 if (message.hasRenewalBacklog()) {
                     primary.onRenewalBacklog();

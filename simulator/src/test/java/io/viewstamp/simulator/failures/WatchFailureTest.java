@@ -104,6 +104,27 @@ class WatchFailureTest extends ScriptedFailureTest implements WatchListener {
     }
 
     @Test
+    void listingKeepsItsPinAfterTheLossOfThePrimaryUntilThePinTimeout() {
+        NamespaceOptions shortHistory = new NamespaceOptions(20_000, 300_000, 100, 1 << 20, 50_000);
+        startCluster(createOptions(shortHistory, 1 << 20, 1 << 30, 1000));
+        client.startCalls(2, 1, index -> client.namespace.putAsync("key" + index, "")).forEach(client::await);
+        Page page = client.await(client.namespace.getRangeAsync(KeyRange.prefix("key"), 1));
+        cluster.runForMillis(100);
+
+        cluster.partition(primary);
+        writeValues(100, 1000);
+        cluster.runForMillis(20_000);
+        assertThat(getCompactRevision()).isLessThanOrEqualTo(page.revision());
+
+        cluster.runForMillis(15_000);
+        assertThat(getCompactRevision()).isGreaterThan(page.revision());
+    }
+
+    private long getCompactRevision() {
+        return client.await(client.namespace.getInfoAsync()).getCompactRevision();
+    }
+
+    @Test
     void progressThatIsRequestedDuringCatchUpFollowsItsEvents() {
         NamespaceOptions smallResponses = new NamespaceOptions(16 << 20, 300_000, 100, 1 << 20, 20_000);
         startCluster(createOptions(smallResponses, 1 << 20, 1 << 30, 1000));
