@@ -1,7 +1,7 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.Replica;
@@ -213,7 +213,9 @@ final class GroupRequests {
         if (callers.isEmpty() || group.getState().getFeatureLevel() == FeatureLevel.INITIAL) {
             return;
         }
-        reports.sendPin(group.getState().getService().getHistoryPins().getOldestLocalRevision(), group::broadcastServingMessage);
+        reports.sendPin(
+                group.getState().getService().getHistoryPins().getOldestLocalRevision(),
+                group::broadcastServingMessage);
         String primary = group.findPrimaryForForwarding();
         if (primary != null) {
             reports.sendBacklog(report -> group.sendServingMessage(primary, report));

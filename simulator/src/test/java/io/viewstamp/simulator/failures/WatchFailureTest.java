@@ -107,7 +107,8 @@ class WatchFailureTest extends ScriptedFailureTest implements WatchListener {
     void listingKeepsItsPinAfterTheLossOfThePrimaryUntilThePinTimeout() {
         NamespaceOptions shortHistory = new NamespaceOptions(20_000, 300_000, 100, 1 << 20, 50_000);
         startCluster(createOptions(shortHistory, 1 << 20, 1 << 30, 1000));
-        client.startCalls(2, 1, index -> client.namespace.putAsync("key" + index, "")).forEach(client::await);
+        client.startCalls(2, 1, index -> client.namespace.putAsync("key" + index, ""))
+                .forEach(client::await);
         Page page = client.await(client.namespace.getRangeAsync(KeyRange.prefix("key"), 1));
         cluster.runForMillis(100);
 

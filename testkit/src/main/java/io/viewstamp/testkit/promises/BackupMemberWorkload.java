@@ -93,7 +93,8 @@ final class BackupMemberWorkload {
     }
 
     private Optional<View> readView() {
-        StatusRequest request = StatusRequest.newBuilder().setNamespace(namespaceName).build();
+        StatusRequest request =
+                StatusRequest.newBuilder().setNamespace(namespaceName).build();
         try {
             return cluster.getAdmin().withTimeout(STATUS_TIMEOUT).getStatus(request).getNamespacesList().stream()
                     .filter(NamespaceStatus::getServing)

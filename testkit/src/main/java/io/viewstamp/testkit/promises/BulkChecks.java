@@ -35,11 +35,15 @@ final class BulkChecks {
                 continue;
             }
             Map.Entry<Long, BulkState> state = statesByRevision.floorEntry(read.revision());
-            List<BulkSize> expected = state == null || (read.kind() == BulkReadKind.BACKUP && state.getValue().ephemeral())
+            List<BulkSize> expected = state == null
+                            || (read.kind() == BulkReadKind.BACKUP
+                                    && state.getValue().ephemeral())
                     ? List.of(BulkSize.EMPTY)
                     : state.getValue().sizes();
-            verdict.addCase(expected.contains(read.size()), "a read differs from the state at its revision", read, state);
-            Map.Entry<Long, BulkState> earlier = statesByNanos.lowerEntry(read.call().startNanos());
+            verdict.addCase(
+                    expected.contains(read.size()), "a read differs from the state at its revision", read, state);
+            Map.Entry<Long, BulkState> earlier =
+                    statesByNanos.lowerEntry(read.call().startNanos());
             boolean mayLag = read.kind() == BulkReadKind.WATCH || read.kind() == BulkReadKind.CACHE;
             if (!mayLag && earlier != null && earlier.getValue().revision() > read.revision()) {
                 verdict.addViolation("a read lacks a write that ended before it started", read, earlier.getValue());

@@ -83,7 +83,11 @@ final class BulkReader {
 
     /** @param idleTimeout the time without progress after which a reader may end as compacted */
     BulkReader(
-            RunRecord record, Workers workers, ViewstampClient client, RecordingNamespace namespace, Duration idleTimeout) {
+            RunRecord record,
+            Workers workers,
+            ViewstampClient client,
+            RecordingNamespace namespace,
+            Duration idleTimeout) {
         this.record = record;
         this.workers = workers;
         this.client = client;
@@ -101,7 +105,8 @@ final class BulkReader {
             long startNanos = record.getNanos();
             try {
                 switch (kind) {
-                    case LIST -> recordPage(startNanos, kind, namespace.getNamespace().list(BulkWriter.RANGE));
+                    case LIST ->
+                        recordPage(startNanos, kind, namespace.getNamespace().list(BulkWriter.RANGE));
                     case TRANSACTION -> readAtomically(startNanos);
                     default -> readBackup(startNanos, random);
                 }
@@ -123,8 +128,14 @@ final class BulkReader {
         try {
             BackupProgress total = client.getAdmin()
                     .backupNamespace(
-                            TestCluster.BULK, OutputStream.nullOutputStream(), _ -> Workers.sleepMillis(random.nextInt(200)));
-            recordRead(startNanos, BulkReadKind.BACKUP, total.revision(), new BulkSize(total.keyCount(), total.byteCount()));
+                            TestCluster.BULK,
+                            OutputStream.nullOutputStream(),
+                            _ -> Workers.sleepMillis(random.nextInt(200)));
+            recordRead(
+                    startNanos,
+                    BulkReadKind.BACKUP,
+                    total.revision(),
+                    new BulkSize(total.keyCount(), total.byteCount()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot back up " + TestCluster.BULK, e);
         }
@@ -141,7 +152,8 @@ final class BulkReader {
                 watch.requestProgress();
                 Workers.sleepMillis(random.nextInt(200));
             }
-            long lastRevision = namespace.getNamespace().getRange(BulkWriter.RANGE, 1).revision();
+            long lastRevision =
+                    namespace.getNamespace().getRange(BulkWriter.RANGE, 1).revision();
             WatchWorkload.observeCatchUp(record, watch, () -> collector.getCompleteRevision() >= lastRevision);
         }
     }
@@ -159,7 +171,9 @@ final class BulkReader {
     }
 
     private static BulkSize computeSize(List<Entry> entries) {
-        return new BulkSize(entries.size(), entries.stream().mapToLong(BulkReader::countBytes).sum());
+        return new BulkSize(
+                entries.size(),
+                entries.stream().mapToLong(BulkReader::countBytes).sum());
     }
 
     private static int countBytes(Entry entry) {

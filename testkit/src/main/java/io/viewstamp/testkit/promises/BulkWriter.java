@@ -59,9 +59,11 @@ final class BulkWriter {
         insertKeys(namespace, random);
         if (random.nextBoolean()) {
             String key = PREFIX + "replacement";
-            Transaction replacement = Transaction.of(
-                    Operation.delete(KeyRange.prefix(INSERTED_KEYS)), Operation.put(key, ""));
-            recordWrite(new BulkSize(1, key.length()), () -> namespace.commit(replacement).revision());
+            Transaction replacement =
+                    Transaction.of(Operation.delete(KeyRange.prefix(INSERTED_KEYS)), Operation.put(key, ""));
+            recordWrite(
+                    new BulkSize(1, key.length()),
+                    () -> namespace.commit(replacement).revision());
         }
     }
 

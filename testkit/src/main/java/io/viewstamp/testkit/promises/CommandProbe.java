@@ -8,6 +8,8 @@ import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.Write;
 import io.viewstamp.testkit.promises.Event.WriteKind;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Runs the {@code viewstamp} command and records its exit codes. */
 final class CommandProbe {
@@ -23,17 +25,38 @@ final class CommandProbe {
 
     void probeHealthyCluster() {
         runCommand(List.of(0), "put", CLIENT_TIMEOUT, "key", "value");
-        runCommand(List.of(1), "get", CLIENT_TIMEOUT, "absent");
-        runCommand(List.of(1), "cas", CLIENT_TIMEOUT, "key", "value", "--expected-revision=0");
-        runCommand(List.of(1), "put", CLIENT_TIMEOUT, "key", "value", "--fence=unused:1");
-        runCommand(List.of(2), "put", "key");
-        runCommand(List.of(7), "elect", CLIENT_TIMEOUT, "job", "--", "sh", "-c", "exit ${VIEWSTAMP_FENCING_TOKEN:+7}");
+        runConcurrently(
+                () -> runCommand(List.of(1), "get", CLIENT_TIMEOUT, "absent"),
+                () -> runCommand(List.of(1), "cas", CLIENT_TIMEOUT, "key", "value", "--expected-revision=0"),
+                () -> runCommand(List.of(1), "put", CLIENT_TIMEOUT, "key", "value", "--fence=unused:1"),
+                () -> runCommand(List.of(2), "put", "key"),
+                () -> runCommand(
+                        List.of(7),
+                        "elect",
+                        CLIENT_TIMEOUT,
+                        "job",
+                        "--",
+                        "sh",
+                        "-c",
+                        "exit ${VIEWSTAMP_FENCING_TOKEN:+7}"));
     }
 
     /** Requires that the namespace cannot serve. The put is recorded, so exit code 3 is checked as not applied. */
     void probeUnavailableNamespace(String namespace) {
         String option = "--namespace=" + namespace;
-        runCommand(List.of(3), "get", option, "--timeout=500ms", "key");
+        runConcurrently(
+                () -> runCommand(List.of(3), "get", option, "--timeout=500ms", "key"),
+                () -> probePut(namespace, option));
+    }
+
+    private static void runConcurrently(Runnable... probes) {
+        CompletableFuture.allOf(Stream.of(probes)
+                        .map(probe -> CompletableFuture.runAsync(probe, Thread::startVirtualThread))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    private void probePut(String namespace, String option) {
         String id = record.createId();
         String key = RecordingNamespace.DATA + "command/" + id;
         long startNanos = record.getNanos();

@@ -38,7 +38,9 @@ final class CoverageChecks {
 
     static Verdict checkWatches(RunRecord record) {
         return countCalls(
-                record, record.getEvents(WatchDelivery.class).stream().map(WatchDelivery::interval), MIN_PERIODIC_COUNT);
+                record,
+                record.getEvents(WatchDelivery.class).stream().map(WatchDelivery::interval),
+                MIN_PERIODIC_COUNT);
     }
 
     static Verdict checkGrants(RunRecord record) {

@@ -1,7 +1,5 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.testkit.promises.Event.Renewal;
-import java.util.function.BooleanSupplier;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leader;
 import io.viewstamp.client.Leadership;
@@ -9,6 +7,7 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.testkit.promises.Event.LeaderRead;
+import io.viewstamp.testkit.promises.Event.Renewal;
 import io.viewstamp.testkit.promises.Event.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One candidate. Each step opens a session with an ephemeral key, leads with fenced writes, and ends the session. */

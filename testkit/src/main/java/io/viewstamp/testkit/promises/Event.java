@@ -12,7 +12,10 @@ sealed interface Event {
     /** The start is taken before the call and the end after it, so the interval contains the real one. */
     record Call(String client, String namespace, long startNanos, long endNanos) {
         boolean isInside(Call window) {
-            return startNanos >= window.startNanos && endNanos <= window.endNanos && client.equals(window.client) && namespace.equals(window.namespace);
+            return startNanos >= window.startNanos
+                    && endNanos <= window.endNanos
+                    && client.equals(window.client)
+                    && namespace.equals(window.namespace);
         }
     }
 

@@ -91,7 +91,9 @@ enum Promise {
             case HISTORICAL_READS -> ReadChecks.checkReads(record, log, Set.of(ReadKind.HISTORICAL));
             case CONSISTENT_CACHE -> ReadChecks.checkReads(record, log, Set.of(ReadKind.CACHE));
             case WATCHES -> ReadChecks.checkWatches(record, log);
-            case LARGE_REVISION_READS -> BulkChecks.checkReads(record, this, Set.of(BulkReadKind.LIST, BulkReadKind.TRANSACTION, BulkReadKind.CACHE));
+            case LARGE_REVISION_READS ->
+                BulkChecks.checkReads(
+                        record, this, Set.of(BulkReadKind.LIST, BulkReadKind.TRANSACTION, BulkReadKind.CACHE));
             case LARGE_REVISION_WATCHES -> BulkChecks.checkReads(record, this, Set.of(BulkReadKind.WATCH));
             case LARGE_REVISION_BACKUPS -> BulkChecks.checkReads(record, this, Set.of(BulkReadKind.BACKUP));
             case RETAINED_HISTORY -> BulkChecks.checkRetainedHistory(record);

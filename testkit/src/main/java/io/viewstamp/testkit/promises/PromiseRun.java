@@ -109,7 +109,8 @@ final class PromiseRun {
         workers.startWorker("large-writer", large::writeLargeKey);
         workers.startWorker("large-reader", large::listLargeKeys);
         for (String name : TestCluster.LOADED_NAMESPACES) {
-            workers.startWorker(name + "-backup", new BackupMemberWorkload(record, workers, target.getCluster(), name)::runStep);
+            workers.startWorker(
+                    name + "-backup", new BackupMemberWorkload(record, workers, target.getCluster(), name)::runStep);
         }
         startBulkLoad();
     }
@@ -118,7 +119,13 @@ final class PromiseRun {
         Namespace written = target.getClient(CLIENT_NAMES.getFirst()).getNamespace(TestCluster.BULK);
         workers.startWorker("bulk-writer", new BulkWriter(record, written)::runStep);
         String reader = CLIENT_NAMES.getLast();
-        new BulkReader(record, workers, target.getClient(reader), target.getNamespace(reader, TestCluster.BULK), READER_IDLE_TIMEOUT).startWorkers();
+        new BulkReader(
+                        record,
+                        workers,
+                        target.getClient(reader),
+                        target.getNamespace(reader, TestCluster.BULK),
+                        READER_IDLE_TIMEOUT)
+                .startWorkers();
     }
 
     private ShardWorkload createShardWorkload(String client) {
@@ -132,7 +139,8 @@ final class PromiseRun {
         RandomFaults randomFaults = new RandomFaults(record, target, random, CLIENT_NAMES);
         CompletableFuture<Void> commands = CompletableFuture.runAsync(
                 new CommandProbe(record, target.getCluster())::probeHealthyCluster, Thread::startVirtualThread);
-        CompletableFuture<Void> recreation = CompletableFuture.runAsync(deletions::recreateNamespace, Thread::startVirtualThread);
+        CompletableFuture<Void> recreation =
+                CompletableFuture.runAsync(deletions::recreateNamespace, Thread::startVirtualThread);
         replacements.restoreNamespace();
         recreation.join();
         commands.join();
@@ -170,7 +178,10 @@ final class PromiseRun {
     private CompletableFuture<Void> transferBulkPrimary() {
         String successor = target.getMembers(TestCluster.BULK).getLast();
         return CompletableFuture.runAsync(
-                () -> target.getCluster().getAdmin().withTimeout(Duration.ofSeconds(2)).transferPrimary(TestCluster.BULK, successor),
+                () -> target.getCluster()
+                        .getAdmin()
+                        .withTimeout(Duration.ofSeconds(2))
+                        .transferPrimary(TestCluster.BULK, successor),
                 Thread::startVirtualThread);
     }
 
@@ -208,8 +219,10 @@ final class PromiseRun {
                     .entries()
                     .isEmpty());
             record.addObservation(Promise.EPHEMERAL_KEYS, "all keys of dead clients left " + name, true, expired);
-            boolean present = Workers.retryCall(() -> reader.getNamespace().get(SURVIVING_KEY)).isPresent();
-            record.addObservation(Promise.SESSIONS_SURVIVE_OUTAGES, "the first session of " + name + " exists", true, present);
+            boolean present = Workers.retryCall(() -> reader.getNamespace().get(SURVIVING_KEY))
+                    .isPresent();
+            record.addObservation(
+                    Promise.SESSIONS_SURVIVE_OUTAGES, "the first session of " + name + " exists", true, present);
         }
     }
 }

@@ -1,10 +1,10 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.testkit.promises.Event.Write;
-import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.RefusalWindow;
+import io.viewstamp.testkit.promises.Event.Write;
 import io.viewstamp.testkit.proxy.LinkFault;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,15 +44,18 @@ final class RefusalScenarios {
         List<String> minority = List.of(members.getFirst(), backup);
         RecordingNamespace probe = connectProbe(namespace);
         try (SingleNodeClient client = new SingleNodeClient(record, target.getCluster(), backup, TestCluster.WIDE)) {
-            Write write = client.getNamespace().insertKey(Workers.LIVENESS_TIMEOUT).join();
+            Write write =
+                    client.getNamespace().insertKey(Workers.LIVENESS_TIMEOUT).join();
             record.addObservation(Promise.AUTOMATIC_RECOVERY, "a write through " + backup, Outcome.OK, write.outcome());
             record.addFault("isolate the minority " + minority + " of " + namespace + " with " + companionClient);
             target.getProxy()
                     .partition(
-                            Stream.concat(minority.stream(), Stream.of(PROBE_CLIENT, companionClient)).toList(),
+                            Stream.concat(minority.stream(), Stream.of(PROBE_CLIENT, companionClient))
+                                    .toList(),
                             target.getOtherNodeNames(minority));
             CompletableFuture<Void> backupProbes = CompletableFuture.runAsync(
-                    () -> sendProbes(Promise.MINORITY_BACKUP_REFUSES, client.getNamespace(), 6), Thread::startVirtualThread);
+                    () -> sendProbes(Promise.MINORITY_BACKUP_REFUSES, client.getNamespace(), 6),
+                    Thread::startVirtualThread);
             sendProbes(Promise.MINORITY_REFUSES, probe, 6);
             backupProbes.join();
         }

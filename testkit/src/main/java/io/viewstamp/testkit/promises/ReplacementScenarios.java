@@ -1,6 +1,5 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
@@ -12,6 +11,7 @@ import io.viewstamp.client.Watch;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.promises.Event.Replacement;
+import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.testkit.proxy.LinkFault;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -101,8 +101,8 @@ final class ReplacementScenarios {
         target.healCluster();
         for (LocalNode node : cluster.getNodes()) {
             try (ViewstampClient client = ViewstampClient.connect(node.getAddress())) {
-                Optional<Entry> entry =
-                        Workers.retryCall(() -> client.getNamespace(namespaceName).get("recovered"));
+                Optional<Entry> entry = Workers.retryCall(
+                        () -> client.getNamespace(namespaceName).get("recovered"));
                 record.addObservation(
                         Promise.ONE_GROUP,
                         "a read through " + node + " after the old majority " + oldMajority + " returned",
@@ -141,7 +141,8 @@ final class ReplacementScenarios {
 
     private Leadership winElection(Session session) {
         return session.tryCampaign(ElectionWorkload.ELECTION, "", Workers.LIVENESS_TIMEOUT)
-                .orElseThrow(() -> new IllegalStateException("no grant of an uncontended election in " + namespaceName));
+                .orElseThrow(
+                        () -> new IllegalStateException("no grant of an uncontended election in " + namespaceName));
     }
 
     private void observeError(String subject, CompletableFuture<Void> end, Promise promise) {

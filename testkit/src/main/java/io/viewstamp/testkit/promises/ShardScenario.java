@@ -33,7 +33,10 @@ final class ShardScenario {
             Promise.SHARD_RELEASE_TIMEOUT,
             Promise.SHARD_EVICTION,
             Promise.SHARD_PINNING,
-            Promise.SHARD_RESIZING, Promise.SHARD_RESERVATION, Promise.SHARD_CAPACITY, Promise.SHARD_ACQUISITION_FAILURE);
+            Promise.SHARD_RESIZING,
+            Promise.SHARD_RESERVATION,
+            Promise.SHARD_CAPACITY,
+            Promise.SHARD_ACQUISITION_FAILURE);
 
     /** Outlasts most faults, so that an operation has to complete across them. */
     static final Duration LONG_TTL = Duration.ofSeconds(30);
@@ -89,10 +92,10 @@ final class ShardScenario {
                     "b",
                     promise == Promise.SHARD_EVICTION ? ElectionWorkload.TTL : ttl,
                     switch (promise) {
- case SHARD_RELEASE_TIMEOUT -> ShardOptions.defaults().withReleaseTimeout(RELEASE_TIMEOUT);
- case SHARD_RESERVATION -> ShardOptions.defaults().withRejoinTimeout(Duration.ofHours(1));
- default -> ShardOptions.defaults();
- });
+                        case SHARD_RELEASE_TIMEOUT -> ShardOptions.defaults().withReleaseTimeout(RELEASE_TIMEOUT);
+                        case SHARD_RESERVATION -> ShardOptions.defaults().withRejoinTimeout(Duration.ofHours(1));
+                        default -> ShardOptions.defaults();
+                    });
             expectCondition(
                     Promise.ALL_SHARDS_OWNED,
                     "an even split",
@@ -194,14 +197,16 @@ final class ShardScenario {
         expectCondition(
                 promise,
                 "the shards stayed reserved until their worker returned",
-                () -> restarted.membership().getOwnedShards().equals(shards) && bystander.getTokens().equals(bystanderTokens)
+                () -> restarted.membership().getOwnedShards().equals(shards)
+                        && bystander.getTokens().equals(bystanderTokens)
                         && isReserved);
     }
 
     private void checkCapacity() {
         Member weighted = joinSet("c", ttl, ShardOptions.defaults().withWeight(SHARD_COUNT - 2));
         expectCondition(promise, "the shards followed the weights", () -> weighted.countShards() == SHARD_COUNT - 2);
-        Member limited = joinSet("d", ttl, ShardOptions.defaults().withWeight(100).withMaxShards(1));
+        Member limited =
+                joinSet("d", ttl, ShardOptions.defaults().withWeight(100).withMaxShards(1));
         List.of("a", "b", "c").forEach(worker -> applyChange(() -> admin.drainWorker(worker)));
         expectCondition(
                 promise,

@@ -1,7 +1,5 @@
 package io.viewstamp.testkit.promises;
 
-import io.viewstamp.testkit.promises.Event.WatchDelivery;
-import java.util.function.BooleanSupplier;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.PrefixCache;
@@ -14,12 +12,14 @@ import io.viewstamp.testkit.promises.Event.Change;
 import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.Read;
 import io.viewstamp.testkit.promises.Event.ReadKind;
+import io.viewstamp.testkit.promises.Event.WatchDelivery;
 import io.viewstamp.testkit.promises.Event.WatchStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** A watch of all recorded keys, a cache, and an observer of the election. */
 final class WatchWorkload {

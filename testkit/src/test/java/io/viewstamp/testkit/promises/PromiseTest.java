@@ -2,17 +2,12 @@ package io.viewstamp.testkit.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.client.FencingToken;
 import io.viewstamp.testkit.promises.Event.BackupWindow;
 import io.viewstamp.testkit.promises.Event.BulkRead;
 import io.viewstamp.testkit.promises.Event.BulkReadKind;
 import io.viewstamp.testkit.promises.Event.BulkSize;
 import io.viewstamp.testkit.promises.Event.BulkState;
-import io.viewstamp.testkit.promises.Event.ReaderEnd;
-import io.viewstamp.testkit.promises.Event.Renewal;
-import io.viewstamp.testkit.promises.Event.WatchDelivery;
-import java.util.ArrayList;
-import java.util.Collections;
-import io.viewstamp.client.FencingToken;
 import io.viewstamp.testkit.promises.Event.Call;
 import io.viewstamp.testkit.promises.Event.Change;
 import io.viewstamp.testkit.promises.Event.Grant;
@@ -22,12 +17,17 @@ import io.viewstamp.testkit.promises.Event.Observation;
 import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.Read;
 import io.viewstamp.testkit.promises.Event.ReadKind;
+import io.viewstamp.testkit.promises.Event.ReaderEnd;
 import io.viewstamp.testkit.promises.Event.RefusalWindow;
+import io.viewstamp.testkit.promises.Event.Renewal;
 import io.viewstamp.testkit.promises.Event.Replacement;
 import io.viewstamp.testkit.promises.Event.ShardCallback;
+import io.viewstamp.testkit.promises.Event.WatchDelivery;
 import io.viewstamp.testkit.promises.Event.WatchStream;
 import io.viewstamp.testkit.promises.Event.Write;
 import io.viewstamp.testkit.promises.Event.WriteKind;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,7 +132,9 @@ class PromiseTest {
 
     @Test
     void rejectsListFromBeforeAcknowledgedDeletion() {
-        assertViolation(Promise.LARGE_REVISION_READS, createLargeDeletion(BulkReadKind.LIST, 1, 1000).toArray(Event[]::new));
+        assertViolation(
+                Promise.LARGE_REVISION_READS,
+                createLargeDeletion(BulkReadKind.LIST, 1, 1000).toArray(Event[]::new));
     }
 
     @Test
@@ -208,9 +210,10 @@ class PromiseTest {
             case LARGE_REVISION_READS -> createLargeDeletion(BulkReadKind.LIST, 2, valid ? 0 : 400);
             case LARGE_REVISION_WATCHES -> createLargeDeletion(BulkReadKind.WATCH, 1, valid ? 1000 : 400);
             case LARGE_REVISION_BACKUPS -> createLargeDeletion(BulkReadKind.BACKUP, 2, valid ? 0 : 400);
-            case RETAINED_HISTORY -> List.of(
-                    new ReaderEnd(createCall(0, 5), BulkReadKind.LIST, 30, false),
-                    new ReaderEnd(createCall(0, valid ? 31 : 29), BulkReadKind.WATCH, 30, true));
+            case RETAINED_HISTORY ->
+                List.of(
+                        new ReaderEnd(createCall(0, 5), BulkReadKind.LIST, 30, false),
+                        new ReaderEnd(createCall(0, valid ? 31 : 29), BulkReadKind.WATCH, 30, true));
             case READS_THROUGH_BACKUPS -> repeatInWindow(createRead(10, ReadKind.KEY, 0), valid);
             case WRITES_THROUGH_BACKUPS -> repeatInWindow(first, valid);
             case WATCHES_THROUGH_BACKUPS -> repeatInWindow(new WatchDelivery(createCall(10, 15)), valid);
