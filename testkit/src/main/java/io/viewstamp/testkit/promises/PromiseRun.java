@@ -108,14 +108,15 @@ final class PromiseRun {
         KeyWorkload large = new KeyWorkload(target.getNamespace(CLIENT_NAMES.getFirst(), TestCluster.MOVING));
         workers.startWorker("large-writer", large::writeLargeKey);
         workers.startWorker("large-reader", large::listLargeKeys);
-        for (String name : TestCluster.LOADED_NAMESPACES) {
-            workers.startWorker(
-                    name + "-backup", new BackupMemberWorkload(record, workers, target.getCluster(), name)::runStep);
-        }
-        startBulkLoad();
+        TestCluster.NAMESPACES.forEach(this::startBackupMemberLoad);
+    }
+
+    private void startBackupMemberLoad(String name) {
+        workers.startWorker(name + "-backup", new BackupMemberWorkload(record, workers, target.getCluster(), name)::runStep);
     }
 
     private void startBulkLoad() {
+        startBackupMemberLoad(TestCluster.BULK);
         Namespace written = target.getClient(CLIENT_NAMES.getFirst()).getNamespace(TestCluster.BULK);
         workers.startWorker("bulk-writer", new BulkWriter(record, written)::runStep);
         String reader = CLIENT_NAMES.getLast();
@@ -144,6 +145,8 @@ final class PromiseRun {
         replacements.restoreNamespace();
         recreation.join();
         commands.join();
+        // No earlier step has a fault that affects this load, which would only slow those steps down.
+        startBulkLoad();
 
         List<Runnable> faults = new ArrayList<>(List.of(
                 () -> refusals.isolateMinority(CLIENT_NAMES.get(random.nextInt(CLIENT_NAMES.size()))),
