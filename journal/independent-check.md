@@ -88,3 +88,43 @@ The product's changes were read for wrong answers and lost data: records that ar
 snapshots, imports, watches and cached results; reused chunks against open snapshots and a rebuilt replica; the lookup
 cache; the shared index of past revisions; batched watch events; held probes; and the order of parked writes. The reading
 found none. The losses of availability that tests found are in [simulator.md](simulator.md).
+
+## The check after d79eefa
+
+Backups now serve clients, long entries run in slices, and readers pin history. The documents were compared with the checks again, and 14
+were added to the 39. This time the state machine and the client's choice of a member were read too.
+
+- **Through backups.** A client prefers the primary, so the record could not show that a backup had served anything. One client per
+  namespace now reaches only one node. A call counts if two status reports around it show the same view, with that node as a backup.
+- **Large revisions.** Recording 20,000 keys per read would not fit. One writer records the number of keys and bytes at each
+  revision, and lists, transactions, caches, watches and backup files must match both. Two errors that cancel in both numbers would be missed.
+
+| Seed | Nodes | `--duration` | Checks passed | `durability` | Reads, writes, grants and renewals through backups | `large-revision-reads` |
+|---|---|---|---|---|---|---|
+| 27601 | 7 | 100 s | 49 of 49 | 382,585 | 23,994; 38,598; 183; 531 | 4,263 |
+| 27602 | 5 | 150 s | 53 of 53 | 284,498 | 16,204; 25,259; 374; 533 | 5,078 |
+| 27603 | 6 | 150 s | 53 of 53 | 413,585 | 23,525; 38,186; 476; 661 | 5,449 |
+| 27604 | 7 | 150 s | 53 of 53 | 320,352 | 18,448; 29,813; 394; 597 | 5,427 |
+| 27605 | 5 | 150 s | 53 of 53 | 299,419 | 15,369; 23,735; 333; 506 | 5,016 |
+
+All ran shortly before b4b3ee5, the last three with the fix below. One further run had four defects injected into the nodes:
+
+| Defect | Violations |
+|---|---|
+| Reads are not confirmed | `real-time-order` 10, `minority-refuses` 2, `minority-backup-refuses` 2 |
+| Scans run between the steps of an entry; a watch skips one change after a fragment | `large-revision-reads` 268, `large-revision-watches` 2,397 |
+| Compaction keeps 20 revisions and ignores pins | `retained-history` 3 |
+
+`large-revision-backups` did not fail in that run, and has been shown to fail only on constructed records. The run writes too little
+to test pins near the limits of the history, so those and the budgets were tried by hand on three nodes:
+
+| Trial | Result |
+|---|---|
+| A backup file pauses for 12 s under about 8 MB/s of writes, and the primary is killed | It failed as compacted, although 30 s are promised. [Fixed](history-retention.md). The first two attempts passed, because another reader's pin or the size of the history protected it. |
+| Full heaps of 256 MB: overwrites, a campaign, 4,000 shards, a wipe, a reboot of all nodes, and one deletion of 878,080 keys with a watch on each member | All worked, and no node exited. |
+| A list and a backup file on those full nodes, during about 10 MB/s of overwrites | Both failed as compacted, because `history_bytes` was 4 MB. `docs/budgets.md` had promised all reads, and now states the limit. |
+
+Reading the sliced execution, the logged refusals, the write window and the reservations found no divergence, wrong answer or permanent stall.
+
+On two cores the new load lengthened the JUnit run from 89 s to 104 s. With its replacements and commands running concurrently, and
+the large revisions starting with the first fault, it took 84 and 82 s, against 82 and 81 s for the earlier check at the same time.

@@ -112,7 +112,8 @@ final class PromiseRun {
     }
 
     private void startBackupMemberLoad(String name) {
-        workers.startWorker(name + "-backup", new BackupMemberWorkload(record, workers, target.getCluster(), name)::runStep);
+        workers.startWorker(
+                name + "-backup", new BackupMemberWorkload(record, workers, target.getCluster(), name)::runStep);
     }
 
     private void startBulkLoad() {
