@@ -101,6 +101,58 @@ class ShardAssignmentPropertyTest {
         group.restoreBackup();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void onlyOtherPinsKeepAPinnedShardFromItsActiveWorker(int seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        TestFleet fleet = new TestFleet(6);
+        fleet.start(1, _ -> fleet.createJoin("permanent"));
+        TestFleet.Member member = fleet.start(1).getFirst();
+        for (int step = 0; step < 200; step++) {
+            String worker = random.nextInt(4) == 0 ? "permanent" : "w0";
+            int shard = random.nextInt(fleet.shardCount);
+            switch (random.nextInt(10)) {
+                case 0, 1 ->
+                    member = fleet.join(fleet.createJoin("w0")
+                            .setMaxShards(random.nextInt(1, 6))
+                            .setRejoinTimeoutMillis(random.nextInt(2) * 3000L));
+                case 2 -> {
+                    if (fleet.members.contains(member)) {
+                        runMemberEvent(member, fleet, random);
+                    }
+                }
+                case 3 -> fleet.runFor(random.nextInt(1, 2000));
+                default -> {
+                    var _ = fleet.tryManage(
+                            switch (random.nextInt(12)) {
+                                case 0 -> request -> request.setResize(random.nextInt(2, 8));
+                                case 1, 2 -> request -> request.setUnpin(shard);
+                                default -> TestFleet.createMove(shard, worker, random.nextBoolean());
+                            });
+                }
+            }
+            assertPinsHavePrecedence(fleet.getInfo());
+        }
+        fleet.group.restoreBackup();
+    }
+
+    /** Requires that every member accepts every index. */
+    private static void assertPinsHavePrecedence(ShardSetInfo info) {
+        IntStream.range(0, info.getMembersCount()).forEach(memberIndex -> {
+            ShardSetInfo.Member member = info.getMembers(memberIndex);
+            List<ShardSetInfo.Shard> pinnedShards = info.getShardsList().stream()
+                    .filter(shard -> shard.hasPinnedWorkerIndex() && shard.getPinnedWorkerIndex() == memberIndex)
+                    .toList();
+            int maxShards = member.getMaxShards() == 0 ? Integer.MAX_VALUE : member.getMaxShards();
+            if (member.getState() == ShardSetInfo.Member.State.ACTIVE) {
+                assertThat(pinnedShards)
+                        .filteredOn(shard ->
+                                shard.hasAssignedWorkerIndex() && shard.getAssignedWorkerIndex() == memberIndex)
+                        .hasSize(Math.min(pinnedShards.size(), maxShards));
+            }
+        });
+    }
+
     private static void joinRandomWorker(TestFleet fleet, SplittableRandom random) {
         if (fleet.members.isEmpty() || random.nextBoolean()) {
             int currentCount = fleet.getInfo().getShardCount();

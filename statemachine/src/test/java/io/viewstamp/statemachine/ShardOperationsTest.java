@@ -136,6 +136,30 @@ class ShardOperationsTest {
     }
 
     @Test
+    void successorWithALowerMaximumKeepsAPinnedShardRatherThanAMovedOne() {
+        fleet.start(2);
+        fleet.manage(createMove(0, "w0", true));
+        fleet.manage(createMove(1, "w0", false));
+        TestFleet.Member successor =
+                fleet.start(1, id -> fleet.createJoin(id).setMaxShards(1)).getFirst();
+        assertThat(successor.getShards()).containsExactly(0);
+    }
+
+    @Test
+    void returningPinnedShardDisplacesAMovedOne() {
+        fleet.shardCount = 3;
+        TestFleet.Member predecessor = fleet.start(2).getFirst();
+        IntStream.range(0, 3).forEach(shard -> fleet.manage(createMove(shard, "w0", true)));
+        predecessor.close();
+        TestFleet.Member successor =
+                fleet.start(1, id -> fleet.createJoin(id).setMaxShards(2)).getFirst();
+        assertThat(successor.getShards()).containsExactly(1, 2);
+        fleet.manage(createMove(2, "w0", false));
+        fleet.manage(request -> request.setUnpin(2));
+        assertThat(successor.getShards()).containsExactly(0, 1);
+    }
+
+    @Test
     void drainOutlastsARestartAndResumeReturnsTheShards() {
         TestFleet.Member drained = fleet.start(3).getFirst();
         Map<Integer, String> owners = fleet.getOwners();
