@@ -181,6 +181,30 @@ With the fix, the same 10,000 seeds pass. Seeds change their meaning with the co
 Every protocol event on this path had occurred in the million seeds. Counters of single events say nothing about their overlaps, and a status
 that lasts milliseconds overlaps with little unless a fault prolongs it.
 
+### Two false alarms of the new invariant
+
+At d283cbe, 2 of 60,000 seeds failed with "a longer log than its primary's", and the check was wrong. It recorded a view's log only if the
+primary was normal when it flushed or sent entries. For a view without a record, it compared a backup with the start of the epoch.
+But a message waits until the metadata is durable, so StartView can leave after its sender has left the view.
+
+| Seed | Why the primary was never observed as normal | Op-number of primary and backup | Bound of the check |
+|---|---|---|---|
+| 710059861 | It started view 1 and promised view 2 in one iteration of its loop. | 17 | 0 |
+| 710050336 | It started view 5 by a group recovery on a stalled disk, reported `RECOVERING` until the sync, and stepped down before that. | 98 | 36 |
+
+The late StartView is safe: its view is durable by then, and the network could have delayed it as long.
+
+Skipping views without a record would have weakened the check. Recording at `VIEW_STARTED` would still miss a held Prepare. So the log is now
+recorded when a replica starts and when it creates a message (`ReplicaHost.onMessageCreated`), for StartView in any status. The comparison is unchanged.
+
+| d283cbe | Before | After |
+|---|---|---|
+| The two seeds | Fail | Pass, with identical traces up to the former failure |
+| Seeds 1 to 2,000 | Pass | Pass, with the same trace hash |
+| The same, with the condition in `dispatchStateOfNonMember` always true | 272, 314, 460 and 741 fail | The same four fail, with the same messages |
+
+This change followed the failures, and has had no second reader.
+
 ## The cost of a seed
 
 A million seeds on one machine take about 55 CPU-hours. The aim was a seed several times cheaper with the same events. **It was

@@ -90,6 +90,7 @@ final class ReplicaContext {
 
     /** Sends once the metadata is durable, so that no message states a view, epoch or incarnation that a crash undoes. */
     void send(String node, Message message) {
+        host.onMessageCreated(message);
         var envelope = new Envelope(metadata.configuration.epoch(), metadata.view, getIncarnation(), message);
         if (heldMessages.isEmpty() && state.isMetadataDurable()) {
             host.send(node, envelope);

@@ -57,4 +57,7 @@ public interface ReplicaHost {
 
     /** A rare or notable protocol step, for logs, metrics and coverage counters. */
     void onEvent(ProtocolEvent event);
+
+    /** For observers. {@link #send} may follow much later and in another role, once the metadata is durable. */
+    default void onMessageCreated(Message message) {}
 }

@@ -27,8 +27,14 @@ public interface NodeObserver {
     /** A replica started, or its epoch, view, status or serving flag changed. */
     default void onReplicaChanged(long groupId, ReplicaReport report) {}
 
-    /** A replica has flushed, or is sending entries. The observer may call its getters, during this call only. */
+    /**
+     * A replica has started, flushed, or created a message with entries. The observer may call its getters, during this
+     * call only.
+     */
     default void onReplicaOutput(long groupId, Replica replica) {}
+
+    /** As {@link #onReplicaOutput}, for StartView. The status of {@code primary} may still be RECOVERING. */
+    default void onStartViewCreated(long groupId, Replica primary) {}
 
     /** A replica or its service threw, which is a bug. The node rebuilds that replica from its durable state. */
     default void onReplicaFailed(long groupId, Throwable cause) {}

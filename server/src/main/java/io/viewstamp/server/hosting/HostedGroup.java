@@ -139,6 +139,7 @@ final class HostedGroup implements ReplicaHost {
     private void launchReplica(Function<ReplicaHost, Replica> factory) {
         try {
             replica = factory.apply(this);
+            reportOutput();
             notifiedSequence = 0;
             onStatusChanged();
             updateBudget(getReplica());
@@ -498,10 +499,16 @@ final class HostedGroup implements ReplicaHost {
     }
 
     @Override
-    public void send(String node, Envelope envelope) {
-        if (envelope.message() instanceof Message.NewState || envelope.message() instanceof Message.Prepare) {
+    public void onMessageCreated(Message message) {
+        if (message instanceof Message.NewState || message instanceof Message.Prepare) {
             reportOutput();
+        } else if (message instanceof Message.StartView && replica != null) {
+            context.observer().onStartViewCreated(groupId, replica);
         }
+    }
+
+    @Override
+    public void send(String node, Envelope envelope) {
         contacts.add(node);
         context.transport().sendReplicationMessage(loop, node, groupId, envelope);
     }

@@ -20,7 +20,11 @@ final class LogPrefixInvariant {
     private final Map<ViewId, PrimaryLog> logsByView = new HashMap<>();
     private final Map<String, CheckedPrefix> checkedPrefixesByNode = new HashMap<>();
 
-    private record ViewId(long epoch, long view) {}
+    private record ViewId(long epoch, long view) {
+        ViewId(ReplicaReport report) {
+            this(report.configuration().epoch(), report.lastNormalView());
+        }
+    }
 
     /** The entries up to {@code baseOpNumber} were committed when {@code primary} was first observed in its view. */
     private record PrimaryLog(Replica primary, long baseOpNumber, List<byte[]> commands) {
@@ -46,12 +50,18 @@ final class LogPrefixInvariant {
         if (report.status() != ReplicaStatus.NORMAL) {
             return null;
         }
-        ViewId viewId = new ViewId(report.configuration().epoch(), report.lastNormalView());
+        ViewId viewId = new ViewId(report);
         if (report.configuration().getPrimary(viewId.view()).equals(node)) {
             recordPrimaryLog(viewId, replica, report);
             return null;
         }
         return checkBackupLog(node, viewId, replica, report);
+    }
+
+    /** Records the log in any status: after a group recovery, {@code primary} is RECOVERING until it has synced. */
+    void recordPrimaryLog(Replica primary) {
+        ReplicaReport report = primary.getReport();
+        recordPrimaryLog(new ViewId(report), primary, report);
     }
 
     private void recordPrimaryLog(ViewId viewId, Replica primary, ReplicaReport report) {

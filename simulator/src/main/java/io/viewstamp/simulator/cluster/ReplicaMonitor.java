@@ -296,6 +296,11 @@ public final class ReplicaMonitor {
             }
 
             @Override
+            public void onStartViewCreated(long groupId, Replica primary) {
+                getGroup(groupId).logPrefix.recordPrimaryLog(primary);
+            }
+
+            @Override
             public void onReplicaFailed(long groupId, Throwable cause) {
                 onInternalError(cause);
             }

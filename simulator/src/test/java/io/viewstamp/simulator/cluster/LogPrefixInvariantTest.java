@@ -42,11 +42,24 @@ class LogPrefixInvariantTest {
         assertThat(invariant.findViolation("B", createReplica("ax", 2))).contains("differs", "opNumber=2");
     }
 
-    /** Returns a normal replica of view 0 with one entry for each character of {@code commands}. */
+    @Test
+    void recordsTheLogOfARecoveringPrimaryAtStartView() {
+        invariant.recordPrimaryLog(createReplica("abde", 1, ReplicaStatus.RECOVERING));
+
+        assertThat(invariant.findViolation("B", createReplica("abde", 1))).isNull();
+        assertThat(invariant.findViolation("B", createReplica("abdef", 1))).contains("longer log", "opNumber=4");
+        assertThat(invariant.findViolation("B", createReplica("abc", 1))).contains("differs", "opNumber=3");
+    }
+
     private static Replica createReplica(String commands, long commitNumber) {
+        return createReplica(commands, commitNumber, ReplicaStatus.NORMAL);
+    }
+
+    /** Returns a replica of view 0 with one entry for each character of {@code commands}. */
+    private static Replica createReplica(String commands, long commitNumber, ReplicaStatus status) {
         ReplicaReport report = new ReplicaReport(
                 Configuration.createInitial(List.of("A", "B", "C")),
-                ReplicaStatus.NORMAL,
+                status,
                 0,
                 0,
                 "A",
@@ -59,7 +72,8 @@ class LogPrefixInvariantTest {
         return (Replica) Proxy.newProxyInstance(
                 Replica.class.getClassLoader(),
                 new Class<?>[] {Replica.class},
-                (_, method, arguments) -> switch (method.getName()) {
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "equals" -> System.identityHashCode(proxy) == System.identityHashCode(arguments[0]);
                     case "getReport" -> report;
                     case "getCommitNumber" -> commitNumber;
                     case "findCommand" -> new byte[] {(byte) commands.charAt(((Long) arguments[0]).intValue() - 1)};
