@@ -38,10 +38,10 @@ public final class FailureDetector {
     /** The silence after which a slow watch fails and a subscription lapses; it covers setting up a connection. */
     private static final int SLOW_TIMEOUT_TICKS = 30;
 
-    private static final class Peer {
+    private final class Peer {
         final String name;
         final DelayEstimate delay = new DelayEstimate();
-        final TrafficProbe probe = new TrafficProbe();
+        final TrafficProbe probe = new TrafficProbe(minStallNanos, host.getNanoTime());
         boolean respondsToProbes;
         boolean watched;
         boolean watchedFast;
@@ -71,6 +71,7 @@ public final class FailureDetector {
     private final NodeConditions conditions;
     private final Consumer<String> onVerdictChanged;
     private final long tickNanos;
+    private final long minStallNanos;
     private final long slowTimeoutNanos;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final DelayEstimate ownDelay = new DelayEstimate();
@@ -90,6 +91,7 @@ public final class FailureDetector {
         this.conditions = conditions;
         this.onVerdictChanged = onVerdictChanged;
         tickNanos = MILLISECONDS.toNanos(settings.failureTimeout().toMillis() / TICKS_PER_FAILURE_TIMEOUT);
+        minStallNanos = MIN_STALL_POLLS * tickNanos / POLLS_PER_TICK;
         slowTimeoutNanos = SLOW_TIMEOUT_TICKS * tickNanos;
     }
 
@@ -171,7 +173,7 @@ public final class FailureDetector {
             peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
         }
         peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
-        peer.probe.cancel();
+        peer.probe.cancel(nowNanos);
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE_RESPONSE) {
             peer.delay.addSample(peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
         }
@@ -250,7 +252,7 @@ public final class FailureDetector {
         long delayNanos = nextTickNanos - nowNanos;
         for (Peer peer : List.copyOf(peers.values())) {
             if (!peer.watchedFast || peer.failed || !peer.respondsToProbes) {
-                peer.probe.cancel();
+                peer.probe.cancel(nowNanos);
                 continue;
             }
             if (pollDue && peer.probe.onPoll(host.pollTraffic(peer.name), nowNanos)) {
@@ -281,7 +283,7 @@ public final class FailureDetector {
                 .toArray();
         long typicalNanos = Math.max(
                 ownDelay.getPeakNanos(nowNanos), peaksNanos.length == 0 ? 0 : peaksNanos[peaksNanos.length / 2]);
-        return Math.max(MIN_STALL_POLLS * tickNanos / POLLS_PER_TICK, STALL_TO_DELAY_RATIO * typicalNanos);
+        return STALL_TO_DELAY_RATIO * typicalNanos;
     }
 
     /** Heartbeats may wait unread while this node does not run, so that time never counts against a peer. */

@@ -2,13 +2,19 @@ package io.viewstamp.management.detector;
 
 import io.viewstamp.management.Traffic;
 
-/** Checks one peer when its replicas stop sending, which finds a silent failure long before its heartbeats time out. */
+/**
+ * Checks one peer when its replicas stop sending, which finds a silent failure long before its heartbeats time out.
+ *
+ * <p>Successive stalls add up, minus the time between them. A peer that is stalled most of the time therefore reaches
+ * the deadline, even if each single stall would be tolerated.
+ */
 final class TrafficProbe {
     private static final long UNKNOWN = -1;
 
     /** The estimate follows a longer route by 1 ms per second, so a peer that keeps stalling does not raise it. */
     private static final int ROUND_TRIP_GROWTH_DIVISOR = 1000;
 
+    private final long minStallNanos;
     private boolean hadTraffic;
     private boolean pending;
     private boolean probedBefore;
@@ -17,11 +23,23 @@ final class TrafficProbe {
     private long roundTripNanos = UNKNOWN;
     private long lastSampleNanos;
 
+    /** The time at which the peer's earlier stalls no longer count. */
+    private long stallExpiryNanos;
+
+    /** A stall that is shorter than {@code minStallNanos} is not added to the next one. */
+    TrafficProbe(long minStallNanos, long nowNanos) {
+        this.minStallNanos = minStallNanos;
+        stallExpiryNanos = nowNanos;
+    }
+
     /** Returns true if a probe is to be sent now. */
     boolean onPoll(Traffic traffic, long nowNanos) {
-        boolean silent = traffic == Traffic.AWAITED || (traffic == Traffic.NONE && hadTraffic);
+        boolean silent = traffic == Traffic.AWAITED
+                || (traffic == Traffic.NONE && (hadTraffic || getEarlierStallNanos(nowNanos) > 0));
         hadTraffic = traffic == Traffic.RECEIVED;
-        pending &= !hadTraffic;
+        if (hadTraffic) {
+            cancel(nowNanos);
+        }
         if (pending || !(silent || (roundTripNanos == UNKNOWN && !probedBefore))) {
             return false;
         }
@@ -32,7 +50,11 @@ final class TrafficProbe {
         return true;
     }
 
-    void cancel() {
+    void cancel(long nowNanos) {
+        long stallNanos = nowNanos - getExpectedResponseNanos();
+        if (pending && stallNanos >= minStallNanos) {
+            stallExpiryNanos = nowNanos + getEarlierStallNanos(startNanos) + stallNanos;
+        }
         pending = false;
     }
 
@@ -59,6 +81,15 @@ final class TrafficProbe {
     }
 
     long getDeadlineNanos(long toleratedStallNanos) {
-        return startNanos + ownDelayNanos + 2 * roundTripNanos + toleratedStallNanos;
+        return getExpectedResponseNanos()
+                + Math.max(minStallNanos, toleratedStallNanos - getEarlierStallNanos(startNanos));
+    }
+
+    private long getExpectedResponseNanos() {
+        return startNanos + ownDelayNanos + 2 * roundTripNanos;
+    }
+
+    private long getEarlierStallNanos(long nowNanos) {
+        return Math.max(0, stallExpiryNanos - nowNanos);
     }
 }

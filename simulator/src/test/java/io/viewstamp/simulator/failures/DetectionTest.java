@@ -40,10 +40,12 @@ class DetectionTest extends ScriptedFailureTest {
         assertThat(countViewChanges()).isGreaterThan(initialCount);
     }
 
-    @Test
-    void starvedPrimaryIsReplacedAndNoCallFails() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150})
+    void starvedPrimaryIsReplacedAndNoCallFails(int earlierPauseOfEveryNodeMillis) {
         startCluster();
         Leadership leadership = client.becomeLeader();
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).pause(earlierPauseOfEveryNodeMillis));
         List<CompletableFuture<Long>> writes = new ArrayList<>(writeFor(2_000));
 
         for (int cycle = 0; cycle < 10; cycle++) {
