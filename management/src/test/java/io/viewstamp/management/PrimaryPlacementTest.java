@@ -123,10 +123,13 @@ class PrimaryPlacementTest {
                 .allSatisfy((group, successor) -> assertThat(group.primary).isEqualTo(successor));
     }
 
-    /** No placement gets the busiest node below the mean rate, or below the rate of the hottest group. */
+    /**
+     * No placement gets the busiest node below the mean rate, or below the rate of the hottest group. The case of three
+     * nodes misses the target ratio of 1.25, because none of its groups is idle enough for an exchange.
+     */
     @ParameterizedTest
-    @CsvSource({"1, 3, 60", "2, 6, 300", "3, 6, 300", "4, 18, 90"})
-    void noisyZipfLoadIsBalancedWithoutOscillation(long seed, int nodeCount, int groupCount) {
+    @CsvSource({"1, 3, 60, 1.3", "2, 6, 300, 1.25", "3, 6, 300, 1.25", "4, 18, 90, 1.25"})
+    void noisyZipfLoadIsBalancedWithoutOscillation(long seed, int nodeCount, int groupCount, double maxRateRatio) {
         TestCluster cluster = TestCluster.create(seed, nodeCount, groupCount);
         List<Group> ranking = startZipfLoad(cluster, 0.3);
         DoubleSummaryStatistics initialRates = summarizeNodeRates(cluster, ranking);
@@ -143,7 +146,7 @@ class PrimaryPlacementTest {
                 maxRate / lowerBound,
                 transferCount,
                 cluster.protocol.transfers.size() - transferCount);
-        assertThat(maxRate).isLessThan(1.3 * lowerBound);
+        assertThat(maxRate).isLessThan(maxRateRatio * lowerBound);
         assertThat(cluster.protocol.transfers).hasSize(transferCount);
         assertThat(cluster.getSpread(Member::primaryCount)).isLessThanOrEqualTo(2);
     }
