@@ -203,7 +203,9 @@ recorded when a replica starts and when it creates a message (`ReplicaHost.onMes
 | Seeds 1 to 2,000 | Pass | Pass, with the same trace hash |
 | The same, with the condition in `dispatchStateOfNonMember` always true | 272, 314, 460 and 741 fail | The same four fail, with the same messages |
 
-This change followed the failures, and has had no second reader.
+This change followed the failures, so a second reader, also a model, checked it by reading and found it justified. Every message passes
+`ReplicaContext.send`, only a primary creates StartView, and a recorded entry is never replaced while its replica runs. The new recording
+points therefore add only entries that the primary held in that view, and a backup is still compared after every flush.
 
 ## The cost of a seed
 
