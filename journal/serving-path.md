@@ -65,6 +65,12 @@ backup waits for a response, it probes the node's control loop.
 - The timeout is two round trips, plus three times the recent peak delay of this node or of the median *other* peer, and at
   least 50 ms. With the suspect's own delays, a primary that runs 3 ms in every 150 would raise its own timeout.
 - So collector pauses set the detection time. On five 4-core VMs with G1, a paused node was suspected after 243-313 ms.
+- **Successive stalls add up.** With five nodes and 200 clients on two cores, a primary that ran 3 ms in every 150 was replaced only
+  after about 20 s, and 42 calls failed. The simulator shows the same once every node has had one pause of 150 ms, because each single
+  stall is then tolerated. With the sum, no call failed and the slowest took 2.3 s (one run each).
+- **The peak halves every 5 s instead of 30.** A view change needs both backups, and one that had restarted half a minute earlier
+  waited for the heartbeat timeout. The second suspicion of a paused primary came after about 0.3-0.55 s in six runs, and after 0.13-0.18 s in three
+  with the shorter half-life. The table below has the latencies. False suspicions over long runs were not measured.
 
 ## Sessions
 
@@ -74,3 +80,53 @@ backup waits for a response, it probes the node's control loop.
   cumulative per session without further state.
 - The evidence is a loop that is 100 ms late, a handshake of 500 ms, or a renewal whose client reports that it has tried for 500 ms.
   Late arrival alone was rejected as evidence: a client that renews lazily would postpone every expiry on its node.
+
+## Results
+
+### One hot namespace
+
+Three 8-core VMs and one generator VM, TLS, one namespace with `forlane`'s mix: 2,400 workers and 8,700 ops/s. The primary is killed,
+the next one paused and the third killed, 32 s apart, and each returns after 5 s. The variants ran side by side on six such clusters, and
+rotated between them in three rounds. Figures are p99 over 5 s, in ms. No run failed an operation, expired a session or had a violation.
+
+| Variant | Steady | First kill | Pause | Second kill |
+|---|---|---|---|---|
+| Only the primary serves (5899fcf) | 19, 24, 19 | 457, 651, 737 | 397, 573, 420 | 373, 489, 283 |
+| Prefer the primary, half-life 30 s | 21, 28, 25, 47, 11 | 213, 328, 229, 285, 348 | 590, 561, 537, 324, 248 | 338, 200, 203, 98, 253 |
+| **Prefer the primary, half-life 5 s** (current) | 18, 20, 24, 10 | 340, 301, 317, 332 | 264, 202, 356, 172 | 262, 332, 255, 305 |
+| Spread, half-life 30 s | 22 | 130 | 737 | 246 |
+| Spread, half-life 5 s | 15, 10 | 127, 103 | 208, 170 | 189, 174 |
+| Prefer, 30 s, with a longer ping timeout on a new member | 19 | 219 | 532 | 268 |
+| Prefer, 30 s, idle clients reopen streams within 1 s | 120 | 219 | 758 | 240 |
+| Both | 19 | 237 | 655 | 191 |
+
+The last three show no gain and were removed. In the run whose logs were read, the new view started 80-170 ms after the signal.
+
+**Spread is the best policy here, and is not the default yet.** It was a prototype in which each client prefers a random member, so a
+failure moves a third of the clients. Its capacity, its cost when a backup fails, and its behavior with released nodes were not measured.
+Forwarded requests are not charged to the primary's buffer budget either.
+
+### 60 machines
+
+`forlane` at 145,000 ops/s with TLS, on 60 VMs and 14 generator VMs; one run at ea96e63, before the last two changes to detection.
+The steady p50 was 14 ms and the p99 55-60 ms. No session expired and no check failed.
+
+| Fault | p99, ms | Target |
+|---|---|---|
+| Kill of the hottest primary; namespaces with a backup there | 782; 99 | 100; 50 |
+| Pause, suspected after 104-136 ms; namespaces with a backup there | Not obtained; 258 | 200; 100 |
+| Partition of one node | 586 | 200 |
+| Loss of a zone | 289 | 200 |
+| Return of the zone, worst 5 s | 440 | Twice the steady p99 |
+| Return after the kill and the pause, worst 5 s | 81 and 78 | The same |
+| Rolling restart of 6 of the 60 nodes, worst 5 s | 133 | The same |
+| 1% packet loss; a slow disk | 87; 40 | |
+| Power loss of all nodes | Full goodput after about 30 s, before handshakes were limited | 8 s |
+
+The kill is slower than the 423 ms of d79eefa, which had other generators. It was detected within about 100 ms. One generator VM
+had all clients of the hottest namespace, so it may be part of the remaining time; that was not confirmed.
+
+## Defects that the simulator found in the new client
+
+- A join or campaign whose first attempt had an unknown outcome, and whose retry was refused, could take effect although the call had failed
+  (seed 700502763). The client now undoes it.

@@ -16,6 +16,9 @@ class AlertRulesTest {
                     .redirectErrorStream(true)
                     .start();
         } catch (IOException e) {
+            if ("true".equals(System.getenv("CI"))) {
+                throw e;
+            }
             promtool = Assumptions.abort("promtool is not installed: " + e.getMessage());
         }
         String output = new String(promtool.getInputStream().readAllBytes(), UTF_8);

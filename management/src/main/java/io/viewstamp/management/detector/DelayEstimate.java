@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  * so a peak predicts the next one better than a mean and variance do.
  */
 final class DelayEstimate {
-    private static final double HALF_LIFE_NANOS = (double) TimeUnit.SECONDS.toNanos(30);
+    /** Short enough that the delays of a node's start do not slow the detection of a failure soon after it. */
+    private static final double HALF_LIFE_NANOS = (double) TimeUnit.SECONDS.toNanos(5);
 
     /** A longer delay was an outage. Learning from it would slow the detection of the next outage. */
     private static final long MAX_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
