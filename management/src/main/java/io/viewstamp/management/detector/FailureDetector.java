@@ -173,8 +173,8 @@ public final class FailureDetector {
             peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
         }
         peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
-// While the poll was overdue, this node was stalled, and not necessarily the peer.
-peer.probe.cancel(nowNanos - Math.max(0, nowNanos - nextPollNanos));
+        // While the poll was overdue, this node was stalled, and not necessarily the peer.
+        peer.probe.cancel(nowNanos - Math.max(0, nowNanos - nextPollNanos));
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE_RESPONSE) {
             peer.delay.addSample(peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
         }

@@ -251,9 +251,8 @@ class MonitoringTest {
                 }
             });
             acquired.join();
-            assertThat(scrapeSeries(primary))
-                    .containsEntry("viewstamp_shards", 5.0)
-                    .containsEntry("viewstamp_shards_unowned", 4.0);
+            waitForValue(primary, "viewstamp_shards", 5);
+            waitForValue(primary, "viewstamp_shards_unowned", 4);
             namespace.getShardSetAdmin("loads").drainWorker("worker");
             waitForValue(primary, "viewstamp_shard_members_stuck", 1);
             released.complete(null);
