@@ -17,3 +17,6 @@ Unless noted, the alternatives were not built.
 **Limits.** One generator loop runs hundreds of clients. When they all open TLS connections after a kill, they wait for each other: in a first small run 195 of
 the slowest operations' 235 ms were `generator_late`. Real workers have a core each. A partition begins a few milliseconds after its noted time, when `nft` has
 started, which counts as `detection`.
+
+**A failure.** Four of the first eight full runs of ZooKeeper and etcd ended with an exception of the tool, whose text was not kept. The probable cause is a
+returned leader that still claims its role: the tool refused two leaders, and now waits for one. One ZooKeeper run has completed since.

@@ -46,7 +46,7 @@ public final class PeerCluster implements Driver.Cluster {
         PeerCluster cluster = new PeerCluster(layout, roleReader);
         try {
             launcher.accept(cluster);
-            cluster.waitForLeaders();
+            cluster.waitForLeaders(Integer.MAX_VALUE);
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();
@@ -87,17 +87,15 @@ public final class PeerCluster implements Driver.Cluster {
 
     @Override
     public Function<String, Driver.Placement> waitUntilHealthy() {
-        List<PeerServer> leaders = waitForLeaders();
-        if (leaders.size() != 1) {
-            throw new IllegalStateException("expected one leader, but found " + leaders.size());
-        }
+        // A leader that has returned may still claim that role.
+        List<PeerServer> leaders = waitForLeaders(1);
         List<ServerProcess> followers = new ArrayList<>(members);
         followers.removeAll(leaders);
         return _ -> new Driver.Placement(0, leaders.getFirst(), followers);
     }
 
     /** Polls until every member serves, and fails at once if one has exited. */
-    private List<PeerServer> waitForLeaders() {
+    private List<PeerServer> waitForLeaders(int maxLeaderCount) {
         List<PeerServer> leaders = new ArrayList<>();
         Polling.waitUntil(getEndpoints() + " to serve", START_TIMEOUT, () -> {
             if (!getUnexpectedExits().isEmpty()) {
@@ -107,7 +105,9 @@ public final class PeerCluster implements Driver.Cluster {
                     .collect(Collectors.groupingBy(member -> roleReader.apply(member.getDirectAddress())));
             leaders.clear();
             leaders.addAll(membersByRole.getOrDefault(Role.LEADER, List.of()));
-            return !leaders.isEmpty() && !membersByRole.containsKey(Role.NOT_SERVING);
+            return !leaders.isEmpty()
+                    && leaders.size() <= maxLeaderCount
+                    && !membersByRole.containsKey(Role.NOT_SERVING);
         });
         return leaders;
     }
