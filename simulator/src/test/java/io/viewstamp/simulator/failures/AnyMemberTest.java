@@ -8,6 +8,7 @@ import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.OutcomeUnknownException;
+import io.viewstamp.client.Session;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FeatureLevel;
@@ -178,6 +179,34 @@ class AnyMemberTest extends ScriptedFailureTest {
         }
         assertThat(successor).isNotDone();
         cluster.runForMillis(2_000);
+        assertThat(successor).isCompleted();
+    }
+
+    @Test
+    void renewalsOfANamespaceWithoutAMajorityPostponeNoExpiryInAnother() {
+        cluster = ScriptedCluster.startInitialized(5, seed);
+        cluster.run("n1", Requests.create("healthy", "n1", "n2", "n3"));
+        cluster.run("n1", Requests.create("unavailable", "n1", "n4", "n5"));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE, "healthy", "unavailable");
+        cluster.run("n1", Requests.transferPrimary("healthy", "n1"));
+        Duration ttl = Duration.ofSeconds(2);
+        for (int index = 0; index < 8; index++) {
+            client = new ScriptedClient(cluster, "worker" + index);
+            client.await(client.client.getNamespace("unavailable").openSessionAsync(ttl));
+        }
+        cluster.getNode("n4").kill();
+        cluster.getNode("n5").kill();
+        ScriptedClient dead = new ScriptedClient(cluster, "dead");
+        Session deadSession = dead.await(dead.client.getNamespace("healthy").openSessionAsync(ttl));
+        dead.await(deadSession.campaignAsync(ScriptedClient.ELECTION, ""));
+        CompletableFuture<Leadership> successor = client.await(
+                        client.client.getNamespace("healthy").openSessionAsync(ttl))
+                .campaignAsync(ScriptedClient.ELECTION, "");
+        cluster.runForMillis(15_000);
+
+        dead.process.terminate(false);
+        cluster.runForMillis(3_000);
+
         assertThat(successor).isCompleted();
     }
 
