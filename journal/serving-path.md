@@ -68,9 +68,10 @@ backup waits for a response, it probes the node's control loop.
 - **Successive stalls add up.** With five nodes and 200 clients on two cores, a primary that ran 3 ms in every 150 was replaced only
   after about 20 s, and 42 calls failed. The simulator shows the same once every node has had one pause of 150 ms, because each single
   stall is then tolerated. With the sum, no call failed and the slowest took 2.3 s (one run each).
-- **The peak halves every 5 s instead of 30.** A view change needs both backups, and one that had restarted half a minute earlier
+- **A peak from a node's first 30 s halves every 5 s instead of 30.** A view change needs both backups, and one that had restarted half a minute earlier
   waited for the heartbeat timeout. The second suspicion of a paused primary came after about 0.3-0.55 s in six runs, and after 0.13-0.18 s in three
-  with the shorter half-life. The table below has the latencies. False suspicions over long runs were not measured.
+  with the shorter half-life. The table below has the latencies. With 5 s for every peak, `mass-view-change` had two needless view changes.
+  The limit to the start had none in one run; its effect on the table is not measured.
 
 ## Sessions
 
@@ -93,7 +94,7 @@ rotated between them in three rounds. Figures are p99 over 5 s, in ms. No run fa
 |---|---|---|---|---|
 | Only the primary serves (5899fcf) | 19, 24, 19 | 457, 651, 737 | 397, 573, 420 | 373, 489, 283 |
 | Prefer the primary, half-life 30 s | 21, 28, 25, 47, 11 | 213, 328, 229, 285, 348 | 590, 561, 537, 324, 248 | 338, 200, 203, 98, 253 |
-| **Prefer the primary, half-life 5 s** (current) | 18, 20, 24, 10 | 340, 301, 317, 332 | 264, 202, 356, 172 | 262, 332, 255, 305 |
+| Prefer the primary, half-life 5 s | 18, 20, 24, 10 | 340, 301, 317, 332 | 264, 202, 356, 172 | 262, 332, 255, 305 |
 | Spread, half-life 30 s | 22 | 130 | 737 | 246 |
 | Spread, half-life 5 s | 15, 10 | 127, 103 | 208, 170 | 189, 174 |
 | Prefer, 30 s, with a longer ping timeout on a new member | 19 | 219 | 532 | 268 |
@@ -126,7 +127,26 @@ The steady p50 was 14 ms and the p99 55-60 ms. No session expired and no check f
 The kill is slower than the 423 ms of d79eefa, which had other generators. It was detected within about 100 ms. One generator VM
 had all clients of the hottest namespace, so it may be part of the remaining time; that was not confirmed.
 
-## Defects that the simulator found in the new client
+## Defects that the simulator found
 
 - A join or campaign whose first attempt had an unknown outcome, and whose retry was refused, could take effect although the call had failed
   (seed 700502763). The client now undoes it.
+- The late renewals of a namespace without a majority postponed expiry in the node's other namespaces, so a dead worker stayed leader
+  (seed 730069358). Only a renewal that the member can serve or forward now counts.
+
+## Open regressions
+
+The full-size scenarios passed at 34dcaea. Their histories still have no violation, but they now exceed time limits. The causes are unknown.
+
+| Scenario, seed | Commit | Other load | Result |
+|---|---|---|---|
+| `mass-view-change` 1501 | Before 20fe1f9 was rebased | Builds | Passed |
+| `mass-view-change` 1511 | 485d47a | Unit tests | Two other groups changed view |
+| `mass-view-change` 1521 | With the short half-life only at the start | All tests | The last group served after 3.0 s; the limit is 2 s |
+| `recovery-under-load` 1512 | 485d47a | None | Normal 6.8 s after a wipe, formerly 2.4 s; the limit is 5 s |
+| `recovery-under-load` 1522 | As 1521 | All tests | 5.8 s; then stopped |
+| `split-heal` 1513 | 485d47a | None | Agreement after 4.7 s; the limit is 3 s |
+
+Saturated `capacity` is 18-32% below d79eefa. The collector's options explain part of that. In three alternating pairs at 485d47a, the former options gave
+677,000, 1,096,000 and 1,081,000 ops/s, and the current ones 979,000, 952,000 and 939,000. Those runs had 5-16 view changes, which were not attributed to
+the balancer or to false suspicions. The gain of a request turn of 128 instead of 4 is not measured.

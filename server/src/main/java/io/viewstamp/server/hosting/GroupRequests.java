@@ -87,7 +87,7 @@ final class GroupRequests {
             caller.getSource().abort("request id=" + request.getId() + " is already open");
         } else {
             requestCount++;
-            
+
             OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
             if (opened != null) {
                 (request.hasWrite() ? writes : hasPriority(request) ? priorityRequests : reads).add(opened);
@@ -128,8 +128,10 @@ final class GroupRequests {
             return false;
         }
         // The late renewals of a group without a primary are no reason to postpone expiry in the node's other groups.
-if (request.hasRenewSessions() && (serving || group.findPrimaryForForwarding() != null)) { reports.onRenewal(request.getRenewSessions()); }
-if (request.hasLocatePrimary()) {
+        if (request.hasRenewSessions() && (serving || group.findPrimaryForForwarding() != null)) {
+            reports.onRenewal(request.getRenewSessions());
+        }
+        if (request.hasLocatePrimary()) {
             group.callReplica(Replica::probePrimary);
             open.caller.send(Response.newBuilder()
                     .setId(request.getId())
