@@ -150,3 +150,6 @@ The full-size scenarios passed at 34dcaea. Their histories still have no violati
 Saturated `capacity` is 18-32% below d79eefa. The collector's options explain part of that. In three alternating pairs at 485d47a, the former options gave
 677,000, 1,096,000 and 1,081,000 ops/s, and the current ones 979,000, 952,000 and 939,000. Those runs had 5-16 view changes, which were not attributed to
 the balancer or to false suspicions. The gain of a request turn of 128 instead of 4 is not measured.
+
+At 4832e2b, 2 of 100,000 simulator seeds make no progress while one member's thread is stalled. In 740013963 the primary steps down,
+and the other backup never joins its view change. In 740069025 one watch gets no further event. Neither is diagnosed.
