@@ -33,8 +33,14 @@
     <module>monitoring</module>
     <module>cli</module>
     <module>junit</module>
-    <module>testkit</module>
+    <module>history</module>
     <module>simulator</module>
+    <module>harness</module>
+    <module>demo</module>
+    <module>benchmarks</module>
+    <module>scenarios</module>
+    <module>testkit</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -114,7 +120,22 @@
       </dependency>
       <dependency>
         <groupId>io.viewstamp</groupId>
-        <artifactId>viewstamp-testkit</artifactId>
+        <artifactId>viewstamp-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-harness</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-benchmarks</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-scenarios</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -23,12 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.viewstamp</groupId>
-      <artifactId>viewstamp-testkit</artifactId>
+      <artifactId>viewstamp-history</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 

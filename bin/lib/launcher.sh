@@ -192,12 +192,12 @@ exec_cli() {
   exec_java "$1" cli "${archive_options[@]}" io.viewstamp.cli.Main "${@:2}"
 }
 
-# exec_testkit PROFILE MAIN_CLASS [ARGUMENT...]
-exec_testkit() {
-  local profile=$1
-  shift
-  require_modules cli testkit
+# exec_harness PROFILE MODULE MAIN_CLASS [ARGUMENT...] runs a program that starts nodes.
+exec_harness() {
+  local profile=$1 module=$2
+  shift 2
+  require_modules cli "$module"
   require_class_archive
   load_class_path cli
-  exec_java "$profile" testkit "-Dviewstamp.node.classpath=$class_path" "-Dviewstamp.node.archive=$class_archive" "$@"
+  exec_java "$profile" "$module" "-Dviewstamp.node.classpath=$class_path" "-Dviewstamp.node.archive=$class_archive" "$@"
 }

@@ -30,7 +30,7 @@ import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedClientRuntime;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
-import io.viewstamp.testkit.cluster.Groups;
+import io.viewstamp.testkit.status.Groups;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -1,0 +1,34 @@
+package io.viewstamp.testkit.demo;
+
+import io.viewstamp.testkit.process.ChildProcesses;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A running {@link Worker}, whose events go to a {@link RunRecord}. */
+final class WorkerProcess implements AutoCloseable {
+    private final Process process;
+    private final CompletableFuture<Void> outputEnded;
+
+    WorkerProcess(String name, List<String> endpoints, RunRecord record) {
+        process = ChildProcesses.start(new ProcessBuilder(ChildProcesses.buildJavaCommand(
+                        "client",
+                        List.of("-Dorg.slf4j.simpleLogger.defaultLogLevel=error"),
+                        Worker.class,
+                        List.of(name, String.join(",", endpoints))))
+                .redirectError(ProcessBuilder.Redirect.INHERIT));
+        outputEnded = CompletableFuture.runAsync(
+                () -> process.inputReader(StandardCharsets.UTF_8)
+                        .lines()
+                        .forEach(line -> record.addEvent(name, WorkerEvent.parse(line))),
+                task -> Thread.ofPlatform().daemon().start(task));
+    }
+
+    /** Sends SIGKILL, and returns once the worker's last event has been recorded. */
+    @Override
+    public void close() {
+        // Process.destroyForcibly() would discard the unread output.
+        process.toHandle().destroyForcibly();
+        outputEnded.join();
+    }
+}

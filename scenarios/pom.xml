@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.viewstamp</groupId>
+    <artifactId>viewstamp-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>viewstamp-scenarios</artifactId>
+  <description>Fault scenarios and the promise checker</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-benchmarks</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Most test classes wait for real clusters. One runs per 8 cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,87 @@
+package io.viewstamp.testkit;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The dependency directions of ARCHITECTURE.md. This module has the product and the test tools on its class path. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.viewstamp");
+
+    private static String[] toPackagePatterns(String names) {
+        return Stream.of(names.split(" ", -1))
+                .map(name -> "io.viewstamp." + name + "..")
+                .toArray(String[]::new);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "protocol, protocol",
+        "security, security",
+        "client, client protocol security",
+        "etcd, etcd client protocol security",
+        "collections, collections",
+        "replication, replication collections",
+        "statemachine, statemachine protocol collections",
+        "management, management",
+        "storage, storage",
+        "server, server collections protocol security replication statemachine management storage",
+        "monitoring, monitoring server client protocol security replication",
+        "server.transport, server protocol security replication",
+        "server.hosting, server collections protocol security replication statemachine storage",
+    })
+    void dependsOnlyOnTheAllowedModules(String module, String allowedModules) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackagePatterns(module))
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.viewstamp..")
+                        .and(resideOutsideOfPackages(toPackagePatterns(allowedModules))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void protocolCoresOpenNoFileOrSocket() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackagePatterns("replication statemachine management server.control"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void simulatedCodeUsesOnlyInjectedClocksThreadsAndRandomSources() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackagePatterns(
+                        "replication statemachine management storage server.control server.hosting server.transport"
+                                + " client.core"))
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(Math.class, "random")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class)
+                .check(CLASSES);
+    }
+}
