@@ -28,6 +28,8 @@ update_source_copy() {
   LC_ALL=C comm -23 <(echo "$old_inputs") <(echo "$inputs") | cut -c43- | while IFS= read -r path; do
     [[ -n $path ]] || continue
     rm -f "$source_copy/$path"
+    # Maven keeps the jars of an earlier version.
+    [[ $path != ./*/pom.xml ]] || rm -rf "$source_copy/${path%/pom.xml}/target"
     # Maven keeps the output of a deleted resource, schema or message.
     [[ (-e $root/$path && $path != *.proto) || $path != ./*/src/* ]] || rm -rf "$source_copy/${path%%/src/*}/target"
   done
