@@ -3,7 +3,6 @@ package io.viewstamp.server;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.control.ClusterController;
 import io.viewstamp.server.hosting.Backoff;
-import io.viewstamp.server.hosting.NodeInstance;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.LogThrottle;

@@ -70,7 +70,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(toPackagePatterns(
                         "replication statemachine management storage server.control server.hosting server.transport"
-                                + " client.core"))
+                                + " server.admission server.frontend client.core"))
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

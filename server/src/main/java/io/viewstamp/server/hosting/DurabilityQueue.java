@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
 /** The WAL writes that one loop waits for. A sync wakes only the loops that have such writes, once each. */
-final class DurabilityQueue {
+public final class DurabilityQueue {
     private final Loop loop;
     private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
@@ -15,7 +15,7 @@ final class DurabilityQueue {
 
     private record PendingWrite(long sequence, LongConsumer callback) {}
 
-    DurabilityQueue(Loop loop) {
+    public DurabilityQueue(Loop loop) {
         this.loop = loop;
     }
 
@@ -31,7 +31,7 @@ final class DurabilityQueue {
     }
 
     /** Called on the WAL's thread. */
-    void onDurable(long sequence) {
+    public void onDurable(long sequence) {
         durableSequence = sequence;
         if (waiting) {
             loop.execute(this::runCallbacks);

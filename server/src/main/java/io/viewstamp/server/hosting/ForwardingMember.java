@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.ServingMessage;
 
 /** The requests that one backup forwards. They come from clients, so they never have a node's rights. */
@@ -15,32 +16,32 @@ final class ForwardingMember extends RequestSource {
     }
 
     @Override
-    void send(Response response) {
+    public void send(Response response) {
         group.sendServingMessage(node, ServingMessage.newBuilder().setResponse(response));
     }
 
     @Override
-    boolean isWritable() {
+    public boolean isWritable() {
         return true;
     }
 
     @Override
-    boolean isNode() {
+    public boolean isNode() {
         return false;
     }
 
     @Override
-    int getFeatureLevel() {
+    public int getFeatureLevel() {
         return FeatureLevel.CURRENT;
     }
 
     @Override
-    boolean isForwardingMember() {
+    public boolean isForwardingMember() {
         return true;
     }
 
     @Override
-    void abort(String detail) {
+    public void abort(String detail) {
         throw new IllegalStateException("node " + node + " forwarded an invalid request: " + detail);
     }
 }

@@ -7,6 +7,14 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.admission.CallerListener;
+import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.admission.GroupCaller;
+import io.viewstamp.server.admission.OpenRequest;
+import io.viewstamp.server.admission.RequestKinds;
+import io.viewstamp.server.admission.RequestLimit;
+import io.viewstamp.server.admission.RequestQueue;
+import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
@@ -24,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * between primaries, so that a view change delays it and does not fail it. Writes have their own queue, so that reads
  * and renewals do not wait for space in the log.
  */
-final class GroupRequests {
+final class GroupRequests implements CallerListener {
 
     private final HostedGroup group;
     private final ReplicaLoop replicaLoop;
@@ -68,18 +76,10 @@ final class GroupRequests {
         return caller;
     }
 
-    /** Returns true for a request that refers to a stream and has no response of its own. */
-    static boolean isStreamControl(Request request) {
-        return request.hasCancelStream() || request.hasRequestProgress();
-    }
-
-    static boolean hasPriority(Request request) {
-        return request.hasRenewSessions() || request.hasWatchGrants();
-    }
-
-    void onRequest(Request request, int weight, long arrivalNanos, GroupCaller caller) {
+    @Override
+    public void onRequest(Request request, int weight, long arrivalNanos, GroupCaller caller) {
         OpenRequest existing = caller.findRequest(request.getId());
-        if (isStreamControl(request)) {
+        if (RequestKinds.isStreamControl(request)) {
             if (existing != null && GroupService.opensStream(existing.request)) {
                 controlStream(request, existing);
             }
@@ -90,7 +90,8 @@ final class GroupRequests {
 
             OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
             if (opened != null) {
-                (request.hasWrite() ? writes : hasPriority(request) ? priorityRequests : reads).add(opened);
+                (request.hasWrite() ? writes : RequestKinds.hasPriority(request) ? priorityRequests : reads)
+                        .add(opened);
             }
         }
     }
@@ -228,11 +229,13 @@ final class GroupRequests {
         return reports;
     }
 
-    void onCallerWritable(GroupCaller caller) {
+    @Override
+    public void onCallerWritable(GroupCaller caller) {
         group.callLoadedService(service -> service.onCallerWritable(caller));
     }
 
-    void onCallerClosed(GroupCaller caller) {
+    @Override
+    public void onCallerClosed(GroupCaller caller) {
         removeCaller(caller);
         caller.listOpenRequests().forEach(caller::finish);
         group.callLoadedService(service -> service.onCallerClosed(caller));

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * @param controlPlane runs an action on the control plane, as soon as that has started; for the control loop only
  * @param exitHandler ends the process with a message; any thread may call it
  */
-record HostingContext(
+public record HostingContext(
         String nodeName,
         NodeOptions options,
         NodeBudget budget,

@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.Loop;
 import java.util.function.Consumer;
 
@@ -18,29 +19,29 @@ final class LocalCall extends RequestSource {
     }
 
     @Override
-    void send(Response response) {
+    public void send(Response response) {
         replicaLoop.post(controlLoop, () -> callback.accept(response));
         replicaLoop.defer(this::notifyClosed);
     }
 
     @Override
-    boolean isWritable() {
+    public boolean isWritable() {
         return true;
     }
 
     /** The control plane addresses the primary, and expects nothing but the response. */
     @Override
-    int getFeatureLevel() {
+    public int getFeatureLevel() {
         return FeatureLevel.INITIAL;
     }
 
     @Override
-    boolean isNode() {
+    public boolean isNode() {
         return true;
     }
 
     @Override
-    void abort(String detail) {
+    public void abort(String detail) {
         throw new IllegalStateException(detail);
     }
 }

@@ -9,6 +9,7 @@ import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.DataPlane;
 import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
@@ -20,14 +21,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries the control plane's calls to the loops that own the groups, and their results back. */
-final class LocalDataPlane implements DataPlane {
+public final class LocalDataPlane implements DataPlane {
     private static final Logger LOG = LoggerFactory.getLogger(LocalDataPlane.class);
 
     private final HostingContext context;
@@ -36,22 +39,25 @@ final class LocalDataPlane implements DataPlane {
     private final Loop controlLoop;
     private final List<ReplicaLoop> replicaLoops;
     private final DurabilityQueue durability;
-    private final ClientRates clientRates;
+    private final Supplier<List<ClientRate>> busiestClients;
+    private final BiConsumer<String, String> addressChangeListener;
     private final Set<String> unreachableNodes = new HashSet<>();
 
-    LocalDataPlane(
+    public LocalDataPlane(
             HostingContext context,
             NodeRuntime runtime,
             List<ReplicaLoop> replicaLoops,
             DurabilityQueue durability,
-            ClientRates clientRates) {
+            Supplier<List<ClientRate>> busiestClients,
+            BiConsumer<String, String> addressChangeListener) {
         this.context = context;
         this.runtime = runtime;
         this.transport = context.transport();
         this.controlLoop = transport.getControlLoop();
         this.replicaLoops = replicaLoops;
         this.durability = durability;
-        this.clientRates = clientRates;
+        this.busiestClients = busiestClients;
+        this.addressChangeListener = addressChangeListener;
     }
 
     @Override
@@ -90,7 +96,7 @@ final class LocalDataPlane implements DataPlane {
         String previous = transport.getAddress(node);
         transport.setAddress(node, address);
         if (!previous.isEmpty() && !address.isEmpty() && !previous.equals(address)) {
-            context.routes().announceAddressChange(node, address);
+            addressChangeListener.accept(node, address);
         }
     }
 
@@ -142,7 +148,7 @@ final class LocalDataPlane implements DataPlane {
 
     @Override
     public List<ClientRate> getBusiestClients() {
-        return clientRates.getBusiestClients();
+        return busiestClients.get();
     }
 
     @Override

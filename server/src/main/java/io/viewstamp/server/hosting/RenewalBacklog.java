@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Collects a node's evidence that renewals wait for the service: in its loops, in handshakes or in the network. Each piece
  * postpones expiry a little, so one slow client changes nothing, while a steady stream of them stops it. Thread-safe.
  */
-final class RenewalBacklog {
+public final class RenewalBacklog {
     private static final long MIN_LOOP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_CLIENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long NANOS_PER_DELAYED_CLIENT = TimeUnit.MILLISECONDS.toNanos(200);
@@ -17,7 +17,7 @@ final class RenewalBacklog {
 
     private final AtomicLong endNanos;
 
-    RenewalBacklog(long nowNanos) {
+    public RenewalBacklog(long nowNanos) {
         endNanos = new AtomicLong(nowNanos);
     }
 
@@ -30,7 +30,7 @@ final class RenewalBacklog {
     }
 
     /** A client has waited this long for its handshake, or has tried this long to renew. */
-    void recordClientDelay(long delayNanos, long nowNanos) {
+    public void recordClientDelay(long delayNanos, long nowNanos) {
         if (delayNanos >= MIN_CLIENT_DELAY_NANOS) {
             endNanos.updateAndGet(oldNanos -> nowNanos
                     + Math.min(Math.max(0, oldNanos - nowNanos) + NANOS_PER_DELAYED_CLIENT, MAX_REMAINING_NANOS));

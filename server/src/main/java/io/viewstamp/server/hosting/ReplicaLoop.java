@@ -6,10 +6,18 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Envelope;
+import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.admission.GroupCaller;
+import io.viewstamp.server.admission.RequestKinds;
+import io.viewstamp.server.admission.RequestLimit;
+import io.viewstamp.server.admission.RequestSource;
+import io.viewstamp.server.admission.RouteNotifier;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
+import io.viewstamp.storage.StoredGroup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -24,7 +32,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one loop, and what they share: one timer, the admission limit and the checkpoint slots. */
-final class ReplicaLoop {
+public final class ReplicaLoop {
     private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long WATCHDOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_TICK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -57,7 +65,7 @@ final class ReplicaLoop {
     private volatile long lastTickDelayNanos;
     private volatile long nextWatchdogNanos;
 
-    ReplicaLoop(Loop loop, int loopCount, HostingContext context, AtomicLong nodeHistoryBytes) {
+    public ReplicaLoop(Loop loop, int loopCount, HostingContext context, AtomicLong nodeHistoryBytes) {
         this.loop = loop;
         this.context = context;
         this.durability = new DurabilityQueue(loop);
@@ -71,7 +79,7 @@ final class ReplicaLoop {
         scheduleWatchdog();
     }
 
-    Loop getLoop() {
+    public Loop getLoop() {
         return loop;
     }
 
@@ -79,7 +87,7 @@ final class ReplicaLoop {
         return context;
     }
 
-    DurabilityQueue getDurability() {
+    public DurabilityQueue getDurability() {
         return durability;
     }
 
@@ -125,6 +133,23 @@ final class ReplicaLoop {
             scheduleTick();
         }
         return group;
+    }
+
+    public void restartGroup(StoredGroup stored) {
+        Objects.requireNonNull(tryAddGroup(stored.groupId()))
+                .restart(new StoredReplica(
+                        StoredReplica.Condition.valueOf(stored.condition().name()),
+                        stored.metadata(),
+                        stored.checkpointOpNumber(),
+                        stored.entries(),
+                        stored.commitNumber()));
+    }
+
+    public void requestRewrite(long groupId) {
+        HostedGroup group = groups.get(groupId);
+        if (group != null) {
+            group.getLog().requestRewrite();
+        }
     }
 
     void removeGroup(long groupId) {
@@ -192,7 +217,7 @@ final class ReplicaLoop {
     }
 
     /** Returns when a request that is read now reached its socket, where it has waited about as long as a timer does. */
-    long estimateArrivalNanos() {
+    public long estimateArrivalNanos() {
         long nowNanos = loop.getNanoTime();
         return ticking ? Math.min(nextTickNanos, nowNanos - Math.max(0, lastTickDelayNanos)) : nowNanos;
     }
@@ -204,7 +229,7 @@ final class ReplicaLoop {
     }
 
     /** Callable from any thread. */
-    boolean isTickOverdue() {
+    public boolean isTickOverdue() {
         return ticking && loop.getNanoTime() - nextTickNanos > MAX_TICK_DELAY_NANOS;
     }
 
@@ -242,11 +267,11 @@ final class ReplicaLoop {
         }
     }
 
-    void onPeerConnected(String node) {
+    public void onPeerConnected(String node) {
         groups.values().forEach(group -> group.onPeerConnected(node));
     }
 
-    void onMessage(String sender, long groupId, Envelope envelope) {
+    public void onMessage(String sender, long groupId, Envelope envelope) {
         HostedGroup group = groups.get(groupId);
         if (group != null) {
             group.onMessage(sender, envelope);
@@ -256,27 +281,27 @@ final class ReplicaLoop {
         }
     }
 
-    void onServingMessage(String sender, long groupId, ServingMessage message) {
+    public void onServingMessage(String sender, long groupId, ServingMessage message) {
         HostedGroup group = groups.get(groupId);
         if (group != null) {
             group.getRequests().onServingMessage(sender, message);
         }
     }
 
-    void onRequest(Request request, int weight, long arrivalNanos, RequestSource source) {
+    public void onRequest(Request request, int weight, long arrivalNanos, RequestSource source) {
         long groupId = request.getGroupId();
         GroupCaller caller = source.getCallers().get(groupId);
         if (caller == null) {
             HostedGroup group = groups.get(groupId);
             if (group == null) {
-                if (!GroupRequests.isStreamControl(request)) {
+                if (!RequestKinds.isStreamControl(request)) {
                     source.send(createNotHostedFailure(request.getId(), groupId));
                 }
                 return;
             }
             caller = group.getRequests().createCaller(source);
         }
-        caller.getRequests().onRequest(request, weight, arrivalNanos, caller);
+        caller.getListener().onRequest(request, weight, arrivalNanos, caller);
     }
 
     private Response createNotHostedFailure(long requestId, long groupId) {

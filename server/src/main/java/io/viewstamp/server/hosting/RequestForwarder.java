@@ -2,6 +2,8 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.admission.OpenRequest;
 import io.viewstamp.server.transport.ServingMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.frontend;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
@@ -11,6 +11,12 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.ControlPlane;
+import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.admission.RequestKinds;
+import io.viewstamp.server.admission.RequestLimit;
+import io.viewstamp.server.admission.RequestSource;
+import io.viewstamp.server.hosting.HostingContext;
+import io.viewstamp.server.hosting.ReplicaLoop;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.server.transport.ChannelListener;
 import io.viewstamp.server.transport.FramedChannel;
@@ -27,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * One client connection, on the loop that accepted it. That loop parses requests and serializes responses, so a
  * single busy group shares this work with the other loops.
  */
-final class ClientSession implements ChannelListener {
+public final class ClientSession implements ChannelListener {
     private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
 
     /** A longer frame is treated as a protocol error, not as a request. */
@@ -64,7 +70,7 @@ final class ClientSession implements ChannelListener {
     private boolean hasCarriedCalls;
 
     /** {@code reportedClusterId} is the one in this node's HelloReply. */
-    ClientSession(
+    public ClientSession(
             FramedChannel channel,
             Principal principal,
             long reportedClusterId,
@@ -187,7 +193,7 @@ final class ClientSession implements ChannelListener {
             target.onRequest(request, weight, arrivalNanos, source);
             return;
         }
-        boolean streamControl = GroupRequests.isStreamControl(request);
+        boolean streamControl = RequestKinds.isStreamControl(request);
         long maxWeight = context.options().maxOpenRequests() * (streamControl || request.hasRenewSessions() ? 4L : 2L);
         if (loop.tryPost(
                 target.getLoop(), weight, maxWeight, () -> target.onRequest(request, weight, arrivalNanos, source))) {
@@ -306,7 +312,7 @@ final class ClientSession implements ChannelListener {
 
     @Override
     public void onClosed(CloseCause cause, String detail) {
-        context.routes().removeClient(this);
+
         for (LoopSource source : sources) {
             if (source != null) {
                 loop.post(source.replicaLoop.getLoop(), source::notifyClosed);
@@ -331,7 +337,7 @@ final class ClientSession implements ChannelListener {
         }
 
         @Override
-        void send(Response response) {
+        public void send(Response response) {
             int responseBytes = response.getSerializedSize();
             if (local) {
                 ClientSession.this.send(response);
@@ -367,22 +373,22 @@ final class ClientSession implements ChannelListener {
         }
 
         @Override
-        boolean isWritable() {
+        public boolean isWritable() {
             return uncreditedBytes < windowBytes;
         }
 
         @Override
-        int getFeatureLevel() {
+        public int getFeatureLevel() {
             return featureLevel;
         }
 
         @Override
-        boolean isNode() {
+        public boolean isNode() {
             return false;
         }
 
         @Override
-        void abort(String detail) {
+        public void abort(String detail) {
             replicaLoop.getLoop().post(loop, () -> channel.abort(detail));
         }
     }

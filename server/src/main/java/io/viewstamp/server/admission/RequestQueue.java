@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import io.viewstamp.server.transport.Loop;
 import java.util.ArrayDeque;
@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * length must not depend on the backlog of the busiest group: a queue dispatches one quantum per iteration, which its
  * callers share in turn. A caller's first requests of an iteration are free, because its socket read has cost as much.
  */
-final class RequestQueue {
+public final class RequestQueue {
     /** A smaller quantum costs a busy group much of its throughput; see journal/overload.md. */
     private static final int QUANTUM_WEIGHT = 512;
 
@@ -32,16 +32,16 @@ final class RequestQueue {
     private boolean blocked;
 
     /** @param dispatcher returns false if the request must wait for a later call of {@link #drain} */
-    RequestQueue(Loop loop, Predicate<OpenRequest> dispatcher) {
+    public RequestQueue(Loop loop, Predicate<OpenRequest> dispatcher) {
         this.loop = loop;
         this.dispatcher = dispatcher;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return backlogs.isEmpty();
     }
 
-    void add(OpenRequest request) {
+    public void add(OpenRequest request) {
         renewQuantum();
         long nowNanos = loop.getNanoTime();
         boolean free = request.caller.countArrival(request.weight, iterationNumber) <= FREE_WEIGHT;
@@ -61,7 +61,7 @@ final class RequestQueue {
         drain();
     }
 
-    void drain() {
+    public void drain() {
         renewQuantum();
         while (!backlogs.isEmpty() && remainingWeight > 0) {
             if (!runTurn(backlogs.firstEntry().getKey(), backlogs.firstEntry().getValue())) {

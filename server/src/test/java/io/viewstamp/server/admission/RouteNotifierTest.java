@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

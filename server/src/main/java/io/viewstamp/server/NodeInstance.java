@@ -1,15 +1,18 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server;
 
 import io.viewstamp.replication.Envelope;
-import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.security.Principal;
-import io.viewstamp.server.ControlPlane;
-import io.viewstamp.server.DataPlane;
-import io.viewstamp.server.NodeIdentity;
-import io.viewstamp.server.NodeObserver;
-import io.viewstamp.server.NodeOptions;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.frontend.ClientRates;
+import io.viewstamp.server.frontend.ClientRegistry;
+import io.viewstamp.server.frontend.ClientSession;
+import io.viewstamp.server.hosting.DurabilityQueue;
+import io.viewstamp.server.hosting.HostingContext;
+import io.viewstamp.server.hosting.LocalDataPlane;
+import io.viewstamp.server.hosting.RenewalBacklog;
+import io.viewstamp.server.hosting.ReplicaLoop;
+import io.viewstamp.server.hosting.RouteTable;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.ChannelListener;
@@ -45,6 +48,7 @@ public final class NodeInstance {
     private final HostingContext context;
     private final List<ReplicaLoop> replicaLoops = new ArrayList<>();
     private final DurabilityQueue controlDurability;
+    private final ClientRegistry clients = new ClientRegistry();
     private final ClientRates clientRates;
     private final LocalDataPlane dataPlane;
     private final List<Consumer<ControlPlane>> callsBeforeStart = new ArrayList<>();
@@ -96,8 +100,14 @@ public final class NodeInstance {
             replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes));
         }
         controlDurability = new DurabilityQueue(transport.getControlLoop());
-        clientRates = new ClientRates(transport.getControlLoop(), context.routes()::listClients);
-        dataPlane = new LocalDataPlane(context, runtime, replicaLoops, controlDurability, clientRates);
+        clientRates = new ClientRates(transport.getControlLoop(), clients::listClients);
+        dataPlane = new LocalDataPlane(
+                context,
+                runtime,
+                replicaLoops,
+                controlDurability,
+                clientRates::getBusiestClients,
+                clients::announceAddressChange);
     }
 
     private ControlPlane getControlPlane() {
@@ -121,7 +131,7 @@ public final class NodeInstance {
     public void start(Storage.Opened opened, Function<DataPlane, ControlPlane> controlPlaneFactory) {
         for (StoredGroup stored : opened.groups()) {
             ReplicaLoop owner = getOwner(stored.groupId());
-            owner.getLoop().execute(() -> restartGroup(owner, stored));
+            owner.getLoop().execute(() -> owner.restartGroup(stored));
         }
         measureDisk();
         Map<String, byte[]> nodeRecords = opened.nodeRecords();
@@ -137,16 +147,6 @@ public final class NodeInstance {
                     clientRates.startWindow();
                     listen();
                 }));
-    }
-
-    private static void restartGroup(ReplicaLoop owner, StoredGroup stored) {
-        Objects.requireNonNull(owner.tryAddGroup(stored.groupId()))
-                .restart(new StoredReplica(
-                        StoredReplica.Condition.valueOf(stored.condition().name()),
-                        stored.metadata(),
-                        stored.checkpointOpNumber(),
-                        stored.entries(),
-                        stored.commitNumber()));
     }
 
     private void updateLedger() {
@@ -183,12 +183,7 @@ public final class NodeInstance {
     /** Any thread, after {@link #start}. */
     public void onRewriteRequested(long groupId) {
         ReplicaLoop owner = getOwner(groupId);
-        owner.getLoop().execute(() -> {
-            HostedGroup group = owner.findGroup(groupId);
-            if (group != null) {
-                group.getLog().requestRewrite();
-            }
-        });
+        owner.getLoop().execute(() -> owner.requestRewrite(groupId));
     }
 
     /** Hands this node's primaries to other members. {@code onDone} never runs if this instance stops first. */
@@ -270,7 +265,8 @@ public final class NodeInstance {
                 FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel) {
             ClientSession session =
                     new ClientSession(channel, principal, reportedClusterId, featureLevel, context, replicaLoops);
-            context.routes().addClient(session);
+            clients.addClient(session);
+            channel.addCloseAction(() -> clients.removeClient(session));
             long nowNanos = channel.getLoop().getNanoTime();
             context.renewalBacklog().recordClientDelay(nowNanos - channel.getCreationNanos(), nowNanos);
             return session;

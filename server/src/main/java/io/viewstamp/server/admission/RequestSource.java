@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.Response;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -6,36 +6,36 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 
 /** A client connection or the control plane, as one replica loop sees it. Used on that loop only. */
-abstract class RequestSource {
+public abstract class RequestSource {
     private final Long2ObjectMap<GroupCaller> callers = new Long2ObjectOpenHashMap<>(2);
 
     /** Never calls back into a service. */
-    abstract void send(Response response);
+    public abstract void send(Response response);
 
-    abstract boolean isWritable();
+    public abstract boolean isWritable();
 
-    abstract boolean isNode();
+    public abstract boolean isNode();
 
-    abstract int getFeatureLevel();
+    public abstract int getFeatureLevel();
 
     /** Returns true for another member, which has admitted the requests, and which knows the view. */
-    boolean isForwardingMember() {
+    public boolean isForwardingMember() {
         return false;
     }
 
     /** Ends the connection because its client has violated the protocol. */
-    abstract void abort(String detail);
+    public abstract void abort(String detail);
 
     /** Returns the callers by group id. */
-    final Long2ObjectMap<GroupCaller> getCallers() {
+    public final Long2ObjectMap<GroupCaller> getCallers() {
         return callers;
     }
 
-    final void notifyWritable() {
-        List.copyOf(callers.values()).forEach(caller -> caller.getRequests().onCallerWritable(caller));
+    public final void notifyWritable() {
+        List.copyOf(callers.values()).forEach(caller -> caller.getListener().onCallerWritable(caller));
     }
 
-    final void notifyClosed() {
-        List.copyOf(callers.values()).forEach(caller -> caller.getRequests().onCallerClosed(caller));
+    public final void notifyClosed() {
+        List.copyOf(callers.values()).forEach(caller -> caller.getListener().onCallerClosed(caller));
     }
 }

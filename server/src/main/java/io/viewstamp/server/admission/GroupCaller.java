@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
@@ -13,14 +13,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The open requests and streams of one connection to one group. A response to any other id is discarded. */
-final class GroupCaller implements Caller {
+public final class GroupCaller implements Caller {
     private static final int MAX_STREAM_COUNT = 16_384;
 
     /** A shorter delay changes nothing in the client, and is not worth rebuilding the response. */
     private static final long MIN_REPORTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final RequestSource source;
-    private final GroupRequests requests;
+    private final CallerListener listener;
     private final Supplier<@Nullable Response> routeNotice;
     private final RequestLimit.GroupShare limit;
     private final Loop loop;
@@ -31,29 +31,29 @@ final class GroupCaller implements Caller {
     private int arrivedWeight;
     private @Nullable Response sentRouteNotice;
 
-    GroupCaller(
+    public GroupCaller(
             RequestSource source,
-            GroupRequests requests,
+            CallerListener listener,
             Supplier<@Nullable Response> routeNotice,
             RequestLimit.GroupShare limit,
             Loop loop) {
         this.routeNotice = routeNotice;
         this.source = source;
-        this.requests = requests;
+        this.listener = listener;
         this.limit = limit;
         this.loop = loop;
     }
 
-    RequestSource getSource() {
+    public RequestSource getSource() {
         return source;
     }
 
-    GroupRequests getRequests() {
-        return requests;
+    public CallerListener getListener() {
+        return listener;
     }
 
     /** Returns true for a client that is told the view, and so can be served by a backup without taking it for the primary. */
-    boolean acceptsAnyMember() {
+    public boolean acceptsAnyMember() {
         return source.getFeatureLevel() > FeatureLevel.INITIAL && !source.isForwardingMember();
     }
 
@@ -65,13 +65,13 @@ final class GroupCaller implements Caller {
     }
 
     @Nullable
-    OpenRequest findRequest(long requestId) {
+    public OpenRequest findRequest(long requestId) {
         return openRequests.get(requestId);
     }
 
     /** Returns null after it has sent a refusal. */
     @Nullable
-    OpenRequest tryOpen(Request request, int weight, long arrivalNanos) {
+    public OpenRequest tryOpen(Request request, int weight, long arrivalNanos) {
         boolean stream = GroupService.opensStream(request);
         if (stream && streamCount >= MAX_STREAM_COUNT) {
             source.send(Failures.createOverloaded(
@@ -79,7 +79,7 @@ final class GroupCaller implements Caller {
             return null;
         }
         // A forwarding member stands for many callers, and has kept each within its share.
-        if (!limit.hasCapacity(source.isForwardingMember() ? 0 : openWeight, GroupRequests.hasPriority(request))
+        if (!limit.hasCapacity(source.isForwardingMember() ? 0 : openWeight, RequestKinds.hasPriority(request))
                 && !source.isNode()) {
             source.send(Failures.createOverloaded(request.getId(), limit.describeRefusal()));
             return null;
@@ -96,14 +96,14 @@ final class GroupCaller implements Caller {
         openWeight += weight;
     }
 
-    void finish(OpenRequest request) {
+    public void finish(OpenRequest request) {
         request.open = false;
         openRequests.remove(request.request.getId());
         streamCount -= GroupService.opensStream(request.request) ? 1 : 0;
         addWeight(-request.weight);
     }
 
-    List<OpenRequest> listOpenRequests() {
+    public List<OpenRequest> listOpenRequests() {
         return List.copyOf(openRequests.values());
     }
 

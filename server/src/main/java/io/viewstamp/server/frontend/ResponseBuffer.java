@@ -1,8 +1,10 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.frontend;
 
 import static io.viewstamp.security.Principal.ALL_NAMESPACES;
 
@@ -13,6 +13,8 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.security.Principal;
 import io.viewstamp.security.Right;
+import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.admission.RequestKinds;
 import io.viewstamp.server.transport.RemoteText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ final class RequestAccess {
     /** Returns false if the answer does not depend on the group's namespace, and is yes. */
     boolean needsGroupCheck(Request request) {
         // Stream control affects only a stream of this connection, which was checked when it opened.
-        return (!mayUseAllGroups || isOperatorCommand(request)) && !GroupRequests.isStreamControl(request);
+        return (!mayUseAllGroups || isOperatorCommand(request)) && !RequestKinds.isStreamControl(request);
     }
 
     private static boolean isOperatorCommand(Request request) {

@@ -1,7 +1,8 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.server.admission.RequestKinds;
 import io.viewstamp.server.transport.FramedChannel;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
@@ -67,7 +68,7 @@ final class RequestBuffer {
         if (frameBytes == 0) {
             return;
         }
-        if (GroupRequests.isStreamControl(request)) {
+        if (RequestKinds.isStreamControl(request)) {
             budget.release(frameBytes);
         } else {
             bytesByRequestId.addTo(request.getId(), frameBytes);

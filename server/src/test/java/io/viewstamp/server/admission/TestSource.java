@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RangeRequest;
@@ -34,32 +34,32 @@ final class TestSource extends RequestSource {
     }
 
     @Override
-    void send(Response response) {
+    public void send(Response response) {
         responses.add(response);
     }
 
     @Override
-    boolean isWritable() {
+    public boolean isWritable() {
         return writable;
     }
 
     @Override
-    boolean isNode() {
+    public boolean isNode() {
         return false;
     }
 
     @Override
-    int getFeatureLevel() {
+    public int getFeatureLevel() {
         return featureLevel;
     }
 
     @Override
-    boolean isForwardingMember() {
+    public boolean isForwardingMember() {
         return forwardingMember;
     }
 
     @Override
-    void abort(String detail) {
+    public void abort(String detail) {
         throw new AssertionError(detail);
     }
 }

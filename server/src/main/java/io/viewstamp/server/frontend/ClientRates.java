@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.server.transport.Loop;
@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Finds the client connections with the most requests in each window. Used on the control loop only. */
-final class ClientRates {
+public final class ClientRates {
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_CLIENT_COUNT = 10;
 
@@ -18,17 +18,17 @@ final class ClientRates {
     private final Supplier<List<ClientSession>> clients;
     private List<ClientRate> busiestClients = List.of();
 
-    ClientRates(Loop loop, Supplier<List<ClientSession>> clients) {
+    public ClientRates(Loop loop, Supplier<List<ClientSession>> clients) {
         this.loop = loop;
         this.clients = clients;
     }
 
-    void startWindow() {
+    public void startWindow() {
         long startNanos = loop.getNanoTime();
         loop.schedule(WINDOW_NANOS, () -> finishWindow(loop.getNanoTime() - startNanos));
     }
 
-    List<ClientRate> getBusiestClients() {
+    public List<ClientRate> getBusiestClients() {
         return busiestClients;
     }
 

@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -7,16 +7,16 @@ import io.viewstamp.protocol.Route;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the failure responses that the node itself sends. */
-final class Failures {
+public final class Failures {
     private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
 
     private Failures() {}
 
-    static Response createFailure(long requestId, FailureCode code, String message) {
+    public static Response createFailure(long requestId, FailureCode code, String message) {
         return createFailure(requestId, code, message, null);
     }
 
-    static Response createFailure(long requestId, FailureCode code, String message, @Nullable Route route) {
+    public static Response createFailure(long requestId, FailureCode code, String message, @Nullable Route route) {
         Failure.Builder failure = Failure.newBuilder().setCode(code).setMessage(message);
         if (route != null) {
             failure.setRoute(route);
@@ -27,7 +27,7 @@ final class Failures {
         return Response.newBuilder().setId(requestId).setFailure(failure).build();
     }
 
-    static Response createOverloaded(long requestId, String message) {
+    public static Response createOverloaded(long requestId, String message) {
         return createFailure(requestId, FailureCode.OVERLOADED, message);
     }
 }

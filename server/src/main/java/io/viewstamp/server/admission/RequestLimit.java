@@ -1,11 +1,11 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 /**
  * Bounds the memory of one loop's open requests. Above the limit, a caller is admitted only within an equal share, so that
  * a deep pipeline cannot displace the callers with few requests. Refusing those would save nothing: their cost is mostly
  * the system calls of their connection, which the retry would double.
  */
-final class RequestLimit {
+public final class RequestLimit {
     private static final int BYTES_PER_WEIGHT = 2048;
     private static final int MAX_SHARE_COUNT = 512;
     private static final int SHARES_LIMIT_FACTOR = 3;
@@ -20,20 +20,20 @@ final class RequestLimit {
     private int busyCallerCount;
     private int busyGroupCount;
 
-    RequestLimit(int maxWeight) {
+    public RequestLimit(int maxWeight) {
         this.maxWeight = maxWeight;
     }
 
-    static int getWeight(int requestBytes) {
+    public static int getWeight(int requestBytes) {
         return 1 + requestBytes / BYTES_PER_WEIGHT;
     }
 
-    GroupShare createGroupShare() {
+    public GroupShare createGroupShare() {
         return new GroupShare();
     }
 
     /** The open requests of one group. */
-    final class GroupShare {
+    public final class GroupShare {
         private long groupWeight;
 
         /** @param callerWeight that of the caller's open requests */

@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.NodeRuntime;

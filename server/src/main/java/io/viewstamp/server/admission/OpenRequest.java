@@ -1,19 +1,19 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.Request;
 import java.util.concurrent.TimeUnit;
 
 /** An admitted request until its response, or a stream until its end. */
-final class OpenRequest {
-    final Request request;
-    final GroupCaller caller;
-    final long arrivalNanos;
+public final class OpenRequest {
+    public final Request request;
+    public final GroupCaller caller;
+    public final long arrivalNanos;
 
     /** 0 once a stream is established, as it lives too long to count as load. */
     int weight;
 
-    long queueDelayNanos;
-    boolean open = true;
+    public long queueDelayNanos;
+    public boolean open = true;
 
     OpenRequest(Request request, GroupCaller caller, int weight, long arrivalNanos) {
         this.request = request;
@@ -27,7 +27,7 @@ final class OpenRequest {
         return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     }
 
-    void refuseAsOverloaded(String message) {
+    public void refuseAsOverloaded(String message) {
         caller.send(Failures.createOverloaded(request.getId(), message));
     }
 }

@@ -1,4 +1,4 @@
-package io.viewstamp.server.hosting;
+package io.viewstamp.server.admission;
 
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -8,16 +8,16 @@ import java.util.SequencedSet;
  * Tells the idle clients of one loop's groups about new views. Each notice costs a system call while the loop is at its
  * busiest, so they leave at a limited rate. A client with a request gets its notice with the response.
  */
-final class RouteNotifier {
+public final class RouteNotifier {
     private static final int MAX_NOTICES_PER_TICK = 64;
 
     private final SequencedSet<GroupCaller> callers = new LinkedHashSet<>();
 
-    void addCallers(Collection<GroupCaller> outdatedCallers) {
+    public void addCallers(Collection<GroupCaller> outdatedCallers) {
         callers.addAll(outdatedCallers);
     }
 
-    void sendNextNotices() {
+    public void sendNextNotices() {
         int noticeCount = 0;
         while (noticeCount < MAX_NOTICES_PER_TICK && !callers.isEmpty()) {
             noticeCount += callers.removeFirst().sendRouteIfChanged() ? 1 : 0;
