@@ -151,5 +151,10 @@ Saturated `capacity` is 18-32% below d79eefa. The collector's options explain pa
 677,000, 1,096,000 and 1,081,000 ops/s, and the current ones 979,000, 952,000 and 939,000. Those runs had 5-16 view changes, which were not attributed to
 the balancer or to false suspicions. The gain of a request turn of 128 instead of 4 is not measured.
 
-At 4832e2b, 2 of 100,000 simulator seeds make no progress while one member's thread is stalled. In 740013963 the primary steps down,
-and the other backup never joins its view change. In 740069025 one watch gets no further event. Neither is diagnosed.
+At 4832e2b, 2 of 100,000 simulator seeds made no progress while one member's thread was stalled.
+
+- In 740013963 a backup never joined a view change. The view change was not the cause. The backup had read the Hello of its primary's
+  process from before an upgrade after that of the new process, recorded feature level 1, and dropped the primary's messages from then on. The stall
+  only removed the other backup. Each open connection now records its level again whenever it acknowledges frames.
+- In 740069025 a watch stayed on a stalled loop. That loop delayed the responses to pings, but a client sends none while another namespace on
+  the connection gets responses. `StalledLoopMonitor` replaces the delay: it closes the connections that use a loop which has started no task for 2 s.

@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.server.frontend.StalledLoopMonitor;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.budget.MemoryLedger;
@@ -145,6 +146,10 @@ public final class NodeInstance {
                     callsBeforeStart.forEach(this::callControlPlane);
                     callsBeforeStart.clear();
                     clientRates.startWindow();
+                    for (Loop loop : transport.getReplicaLoops()) {
+                        new StalledLoopMonitor(transport.getControlLoop(), loop, clients::listClients)
+                                .checkProgress();
+                    }
                     listen();
                 }));
     }

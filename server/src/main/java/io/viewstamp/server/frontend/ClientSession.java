@@ -114,34 +114,17 @@ public final class ClientSession implements ChannelListener {
         updateEvictability(request);
         int weight = RequestLimit.getWeight(length);
         switch (request.getBodyCase()) {
-            case PING -> answerPing(requestId);
+            case PING ->
+                send(Response.newBuilder()
+                        .setId(requestId)
+                        .setPing(Empty.getDefaultInstance())
+                        .build());
             case RESOLVE, ADMIN -> dispatchToControlPlane(request, weight);
             case BODY_NOT_SET ->
                 send(Failures.createFailure(
                         requestId, FailureCode.INVALID_ARGUMENT, "the request has no body that this node knows"));
             default -> dispatchToGroup(request, weight);
         }
-    }
-
-    /** A stalled loop cannot end its streams, so it delays the response, and the client moves them to another member. */
-    private void answerPing(long requestId) {
-        Response response = Response.newBuilder()
-                .setId(requestId)
-                .setPing(Empty.getDefaultInstance())
-                .build();
-        for (LoopSource source : sources) {
-            if (source != null && !source.local && source.replicaLoop.isTickOverdue()) {
-                if (!loop.tryPost(
-                        source.replicaLoop.getLoop(),
-                        1,
-                        4L * context.options().maxOpenRequests(),
-                        () -> source.send(response))) {
-                    channel.abort("a ping cannot be answered, because an event loop is stalled");
-                }
-                return;
-            }
-        }
-        send(response);
     }
 
     /** A connection without calls counts as a standby, unless its last request is a resolve, which calls will follow. */
@@ -291,6 +274,15 @@ public final class ClientSession implements ChannelListener {
         context.transport().getControlLoop().post(loop, () -> {
             if (!responses.isBacklogFull()) {
                 send(notice);
+            }
+        });
+    }
+
+    /** Control loop. See {@link StalledLoopMonitor}. */
+    void onLoopStalled(int loopIndex) {
+        context.transport().getControlLoop().post(loop, () -> {
+            if (loopIndex != loop.getIndex() && sources[loopIndex] != null) {
+                channel.abort("it uses the stalled event loop " + loopIndex);
             }
         });
     }

@@ -177,7 +177,7 @@ final class InboundHandshake implements ChannelListener {
                 control ? transport.getControlLoop() : replicaLoops.get(transport.getLoopIndex(peer.getLoopIndex()));
         channel.moveTo(target, () -> {
             channel.send(reply);
-            transport.getConnections(target).addInbound(channel, peer);
+            transport.getConnections(target).addInbound(channel, hello);
             transport.addAddressIfAbsent(peer.getNodeName(), peer.getAdvertisedAddress());
             TransportListener listener = transport.getListener();
             if (control) {

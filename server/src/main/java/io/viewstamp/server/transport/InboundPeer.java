@@ -2,6 +2,7 @@ package io.viewstamp.server.transport;
 
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
+import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.replication.Envelope;
@@ -25,13 +26,16 @@ final class InboundPeer implements ChannelListener {
     private final FramedChannel channel;
     private final String node;
     private final boolean control;
+    private final int announcedLevel;
     private final PeerActivity activity;
     private long frameCount;
     private boolean receivedSinceSweep;
     private int silentSweepCount;
     private boolean closed;
 
-    InboundPeer(Transport transport, FramedChannel channel, PeerHello peer) {
+    InboundPeer(Transport transport, FramedChannel channel, Hello hello) {
+        PeerHello peer = hello.getPeer();
+        this.announcedLevel = hello.getFeatureLevel();
         this.transport = transport;
         this.channel = channel;
         this.node = peer.getNodeName();
@@ -84,6 +88,11 @@ final class InboundPeer implements ChannelListener {
         if (receivedSinceSweep) {
             receivedSinceSweep = false;
             silentSweepCount = 0;
+            if (!closed) {
+                // The delayed handshake of an earlier process of the node may have recorded the level of another
+                // release.
+                transport.recordFeatureLevel(node, announcedLevel);
+            }
             if (channel.getConnection().isWritable()) {
                 channel.send(ByteBuffer.allocate(Long.BYTES).putLong(frameCount).array(), 0, Long.BYTES);
             }

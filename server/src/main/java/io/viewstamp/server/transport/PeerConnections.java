@@ -3,7 +3,7 @@ package io.viewstamp.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
-import io.viewstamp.protocol.PeerHello;
+import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.MessageCodec;
@@ -48,8 +48,8 @@ final class PeerConnections {
         return link;
     }
 
-    void addInbound(FramedChannel channel, PeerHello peer) {
-        InboundPeer inbound = new InboundPeer(transport, channel, peer);
+    void addInbound(FramedChannel channel, Hello hello) {
+        InboundPeer inbound = new InboundPeer(transport, channel, hello);
         channel.setListener(inbound);
         inboundPeers.add(inbound);
         scheduleSweep();

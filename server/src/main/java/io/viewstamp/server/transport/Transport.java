@@ -193,7 +193,7 @@ public final class Transport {
         addresses.putIfAbsent(node, address);
     }
 
-    /** Any thread. Returns the level of the last handshake with {@code node}, or {@link FeatureLevel#UNKNOWN}. */
+    /** Any thread. Returns the level that {@code node} has announced, or {@link FeatureLevel#UNKNOWN}. */
     public int getFeatureLevel(String node) {
         return featureLevels.getOrDefault(node, FeatureLevel.UNKNOWN);
     }

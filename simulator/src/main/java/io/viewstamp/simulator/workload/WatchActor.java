@@ -5,6 +5,7 @@ import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.WatchEvent;
 import io.viewstamp.client.WatchListener;
+import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.testkit.history.Call;
 import io.viewstamp.testkit.history.Result;
 
@@ -39,8 +40,11 @@ final class WatchActor {
                 namespace.watchAsync(KeyRange.prefix(KeyActor.KEY_PREFIX), revision + 1, listener),
                 watch -> process.scheduleTask(100, 10_000, () -> {
                     watch.requestProgress();
-                    watch.pause();
-                    process.scheduleTask(10, 2000, watch::resume);
+                    // A resumption opens the stream again, which would hide that it had fallen silent.
+                    if (Randomness.drawPercent(process.random, 50)) {
+                        watch.pause();
+                        process.scheduleTask(10, 2000, watch::resume);
+                    }
                 }),
                 listener::onError);
     }

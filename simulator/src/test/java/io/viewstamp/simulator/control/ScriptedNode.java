@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -182,6 +183,11 @@ public final class ScriptedNode {
         disk.listFiles().stream()
                 .filter(name -> name.startsWith("checkpoint-"))
                 .forEach(name -> disk.editFile(name, editor));
+    }
+
+    /** Delays what this process sends to {@code host} on its current connections, even beyond its own end. */
+    public void stallConnections(String host, long durationMillis) {
+        process.stallConnections(List.of(host), 100, durationMillis * Scheduler.MILLISECOND);
     }
 
     public void resetConnections() {

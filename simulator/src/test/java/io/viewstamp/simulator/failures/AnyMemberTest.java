@@ -17,6 +17,7 @@ import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.time.Duration;
@@ -125,6 +126,44 @@ class AnyMemberTest extends ScriptedFailureTest {
         cluster.runForMillis(5_000);
 
         assertThat(eventRevisions).containsExactly(revision);
+    }
+
+    /** The reads of another namespace show each watcher that its connection works, so it sends no ping. */
+    @Test
+    void watchLeavesAStalledLoopWhileItsConnectionServesAnotherNamespace() {
+        cluster = ScriptedCluster.startInitialized(5, seed);
+        ScriptedNode stalled = cluster.getNode("n1");
+        stalled.setReplicaLoopCount(2);
+        stalled.reboot();
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        cluster.run("n1", Requests.create("watched", "n1", "n2", "n3"));
+        cluster.run("n1", Requests.create("other", "n1", "n4", "n5"));
+        cluster.run("n1", Requests.transferPrimary("watched", "n1"));
+        int loopIndex = (int) (cluster.getStatus("n1", "watched").getGroupId() % 2);
+        assertThat(cluster.getStatus("n1", "other").getGroupId() % 2).isNotEqualTo(loopIndex);
+        List<ScriptedClient> watchers = IntStream.range(0, 6)
+                .mapToObj(index -> new ScriptedClient(cluster, "watcher" + index))
+                .toList();
+        for (ScriptedClient watcher : watchers) {
+            watcher.disconnectFrom(List.of("n4", "n5"), 600_000);
+            watcher.await(watcher.client
+                    .getNamespace("watched")
+                    .watchAsync(KeyRange.prefix("key"), 0, event -> eventRevisions.add(event.revision())));
+        }
+
+        stalled.stallReplicaLoop(loopIndex, 120_000);
+        CompletableFuture<Long> write = new ScriptedClient(cluster, "writer")
+                .client
+                .getNamespace("watched")
+                .putAsync("key", "value");
+        for (int round = 0; round < 80; round++) {
+            for (ScriptedClient watcher : watchers) {
+                var _ = watcher.client.getNamespace("other").getAsync("key");
+            }
+            cluster.runForMillis(100);
+        }
+
+        assertThat(eventRevisions).hasSameSizeAs(watchers).containsOnly(write.resultNow());
     }
 
     @Test

@@ -16,6 +16,8 @@ import io.viewstamp.protocol.TransferPrimaryRequest;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.server.NodeOptions;
 import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.simulator.control.ScriptedNode;
+import io.viewstamp.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,28 @@ class UpgradeTest extends ScriptedFailureTest {
             cluster.runForMillis(10_000);
             assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.INITIAL);
         }
+    }
+
+    @Test
+    void delayedHandshakeOfTheProcessBeforeAnUpgradeDoesNotExcludeItsNode() {
+        cluster = ScriptedCluster.startWithMixedReleases(seed, "n1");
+        ScriptedNode upgraded = cluster.getNode("n1");
+        upgraded.kill();
+        upgraded.start();
+        // A step is shorter than any link's latency, so each Hello is held back before it arrives.
+        for (int step = 0; step < 100_000; step++) {
+            cluster.scheduler.runFor(9 * Scheduler.MICROSECOND);
+            upgraded.stallConnections("n2", 8_000);
+        }
+        upgraded.kill();
+        cluster.network.setInitialRelease("n1", false);
+        upgraded.start();
+        cluster.runForMillis(10_000);
+        assertThat(getGroupLevel(ScriptedClient.NAMESPACE)).isEqualTo(FeatureLevel.CURRENT);
+
+        cluster.getNode("n3").kill();
+
+        assertThat(new ScriptedClient(cluster, "worker").put("key", "value")).isPositive();
     }
 
     /** The namespace "orders" is on n1, n2 and n3. Only n5 is outdated. */
