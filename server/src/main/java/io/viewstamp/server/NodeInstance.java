@@ -1,6 +1,5 @@
 package io.viewstamp.server;
 
-import io.viewstamp.server.frontend.StalledLoopMonitor;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.budget.MemoryLedger;
@@ -8,6 +7,7 @@ import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.frontend.ClientRates;
 import io.viewstamp.server.frontend.ClientRegistry;
 import io.viewstamp.server.frontend.ClientSession;
+import io.viewstamp.server.frontend.StalledLoopMonitor;
 import io.viewstamp.server.hosting.DurabilityQueue;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.LocalDataPlane;
@@ -147,8 +147,7 @@ public final class NodeInstance {
                     callsBeforeStart.clear();
                     clientRates.startWindow();
                     for (Loop loop : transport.getReplicaLoops()) {
-                        new StalledLoopMonitor(transport.getControlLoop(), loop, clients::listClients)
-                                .checkProgress();
+                        new StalledLoopMonitor(transport.getControlLoop(), loop, clients::listClients).checkProgress();
                     }
                     listen();
                 }));

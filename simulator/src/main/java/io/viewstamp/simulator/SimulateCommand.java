@@ -1,6 +1,7 @@
 package io.viewstamp.simulator;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.viewstamp.simulator.cluster.FaultInjector.Fault;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -33,6 +35,12 @@ final class SimulateCommand implements Callable<Integer> {
 
     @Option(names = "--max-failures", paramLabel = "N", description = "Start no more seeds after this many failures.")
     private int maxFailureCount = 10;
+
+    @Option(
+            names = "--focus",
+            paramLabel = "FAULT",
+            description = "Make half of the faults this one: ${COMPLETION-CANDIDATES}.")
+    private @Nullable Fault focusedFault;
 
     @Option(names = "--trace", description = "Print faults, replica transitions, log messages and client results.")
     private boolean trace;
@@ -88,8 +96,8 @@ final class SimulateCommand implements Callable<Integer> {
         for (long index = nextRunIndex.getAndIncrement();
                 index < runCount && summary.getFailureCount() < maxFailureCount;
                 index = nextRunIndex.getAndIncrement()) {
-            Simulation.Result result =
-                    Simulation.runSeed(firstSeed + index, trace ? (json ? System.err : System.out) : null);
+            Simulation.Result result = Simulation.runSeed(
+                    firstSeed + index, focusedFault, trace ? (json ? System.err : System.out) : null);
             summary.addResult(result);
             if (result.failure() != null) {
                 printFailure(result, result.failure());

@@ -3,6 +3,7 @@ package io.viewstamp.simulator;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.cluster.FaultInjector;
+import io.viewstamp.simulator.cluster.FaultInjector.Fault;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;
@@ -44,34 +45,43 @@ public final class Simulation {
      */
     public record Result(
             long seed,
+            @Nullable Fault focusedFault,
             long traceHash,
             long simulatedNanos,
             Map<String, Long> counters,
             @Nullable Throwable failure) {
         public String getReproductionCommand() {
-            return "bin/viewstamp-test simulate --seed " + seed + " --trace";
+            return "bin/viewstamp-test simulate --seed " + seed
+                    + (focusedFault == null ? "" : " --focus " + focusedFault) + " --trace";
         }
     }
 
-    private Simulation(long seed, Scheduler scheduler) {
+    private Simulation(long seed, @Nullable Fault focusedFault, Scheduler scheduler) {
         this.scheduler = scheduler;
         random = new SplittableRandom(seed).split();
         cluster = new Cluster(scheduler, random.split());
         workload = new Workload(cluster, random.split());
         faults = new FaultInjector(cluster, workload.listClientHosts(), workload.isResizeEnabled(), random.split());
+        faults.setFocusedFault(focusedFault);
     }
 
     /** Runs one seed on the calling thread, and prints its trace to {@code traceOutput} unless that is null. */
-    public static Result runSeed(long seed, @Nullable PrintStream traceOutput) {
+    public static Result runSeed(long seed, @Nullable Fault focusedFault, @Nullable PrintStream traceOutput) {
         Scheduler scheduler = new Scheduler(traceOutput);
         Throwable failure = null;
         try {
             ScopedValue.where(TraceLoggerProvider.CURRENT_SCHEDULER, scheduler)
-                    .run(() -> new Simulation(seed, scheduler).runPhases());
+                    .run(() -> new Simulation(seed, focusedFault, scheduler).runPhases());
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             failure = e instanceof AssertionError && e.getCause() != null ? e.getCause() : e;
         }
-        return new Result(seed, scheduler.getTraceHash(), scheduler.getNowNanos(), scheduler.getCounters(), failure);
+        return new Result(
+                seed,
+                focusedFault,
+                scheduler.getTraceHash(),
+                scheduler.getNowNanos(),
+                scheduler.getCounters(),
+                failure);
     }
 
     private void runPhases() {

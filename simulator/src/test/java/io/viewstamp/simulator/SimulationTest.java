@@ -50,12 +50,12 @@ class SimulationTest {
     @ParameterizedTest
     @ValueSource(longs = {101, 102, 103})
     void repeatsASeedExactlyWithAndWithoutTracing(long seed) {
-        Simulation.Result first = Simulation.runSeed(seed, null);
-        Simulation.Result second = Simulation.runSeed(seed, new PrintStream(OutputStream.nullOutputStream()));
+        Simulation.Result first = Simulation.runSeed(seed, null, null);
+        Simulation.Result second = Simulation.runSeed(seed, null, new PrintStream(OutputStream.nullOutputStream()));
 
         assertThat(second.traceHash()).isEqualTo(first.traceHash());
         assertThat(second.counters()).isEqualTo(first.counters());
-        assertThat(Simulation.runSeed(-seed, null).traceHash()).isNotEqualTo(first.traceHash());
+        assertThat(Simulation.runSeed(-seed, null, null).traceHash()).isNotEqualTo(first.traceHash());
     }
 
     @Test

@@ -67,6 +67,7 @@ public final class FaultInjector {
     private final @Nullable ReplicaStatus prolongedStatus;
 
     private final Map<String, SimulatedDisk.Backup> backupsByNode = new HashMap<>();
+    private @Nullable Fault focusedFault;
     private boolean active;
     private boolean stateLossAllowed;
     private int phaseCount;
@@ -121,6 +122,11 @@ public final class FaultInjector {
         commitFaultPermille = drawElement(random, List.of(0, 5, 20));
         followUpPercent = drawElement(random, List.of(0, 30, 60));
         prolongedStatus = drawPercent(random, 50) ? drawElement(random, TRANSIENT_STATUSES) : null;
+    }
+
+    /** Makes {@code fault} half of the random faults, and of the lasting ones if it can last. */
+    public void setFocusedFault(@Nullable Fault fault) {
+        focusedFault = fault;
     }
 
     /** Starts a phase of faults. Wiped, old and corrupt disks are included only with {@code allowStateLoss}. */
@@ -211,7 +217,9 @@ public final class FaultInjector {
     }
 
     private void injectLastingFault(Machine machine, long durationNanos) {
-        Fault fault = drawElement(random, LASTING_FAULTS);
+        Fault fault = focusedFault != null && LASTING_FAULTS.contains(focusedFault)
+                ? drawFault(LASTING_FAULTS)
+                : drawElement(random, LASTING_FAULTS);
         String node = machine.getName();
         scheduler.incrementCounter("liveness.fault." + fault);
         cluster.getMonitor().onLastingFault(node, fault);
@@ -350,11 +358,15 @@ public final class FaultInjector {
         backupsByNode.put(machine.getName(), machine.getDisk().createBackup());
     }
 
+    private Fault drawFault(List<Fault> faults) {
+        return focusedFault != null && random.nextBoolean() ? focusedFault : drawElement(random, faults);
+    }
+
     private void injectRandomFault(Machine machine) {
         if (!active) {
             return;
         }
-        injectFault(drawElement(random, enabledFaults), machine, drawMillisAsNanos(random, 20, maxDurationMillis));
+        injectFault(drawFault(enabledFaults), machine, drawMillisAsNanos(random, 20, maxDurationMillis));
         // Overlapping faults, such as delayed messages of a node that then loses its disk.
         if (drawPercent(random, followUpPercent)) {
             Machine next = random.nextBoolean() ? machine : drawElement(random, cluster.getMachines());
