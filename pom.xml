@@ -21,6 +21,7 @@
   <modules>
     <module>protocol</module>
     <module>security</module>
+    <module>timing</module>
     <module>client</module>
     <module>client-shaded</module>
     <module>collections</module>
@@ -66,6 +67,11 @@
       <dependency>
         <groupId>io.viewstamp</groupId>
         <artifactId>viewstamp-security</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-timing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
   <dependencies>
     <dependency>
       <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-timing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-protocol</artifactId>
     </dependency>
     <dependency>

@@ -14,6 +14,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-timing</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>

@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-timing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-collections</artifactId>
     </dependency>
   </dependencies>

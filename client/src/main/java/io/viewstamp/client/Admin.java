@@ -1,6 +1,5 @@
 package io.viewstamp.client;
 
-import io.viewstamp.client.internal.Blocking;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.ClusterStatus;

@@ -2,8 +2,8 @@ package io.viewstamp.client;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.viewstamp.client.core.ClientCore;
-import io.viewstamp.client.core.ClientSettings;
+import io.viewstamp.client.core.call.ClientCore;
+import io.viewstamp.client.core.runtime.ClientSettings;
 import io.viewstamp.client.internal.DefaultClient;
 import io.viewstamp.client.netty.NettyEnvironment;
 import io.viewstamp.client.spi.ClientLoop;

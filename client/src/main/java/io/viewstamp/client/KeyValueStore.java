@@ -3,7 +3,6 @@ package io.viewstamp.client;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 
 import com.google.protobuf.ByteString;
-import io.viewstamp.client.internal.Blocking;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

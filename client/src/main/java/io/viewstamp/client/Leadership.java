@@ -1,7 +1,6 @@
 package io.viewstamp.client;
 
 import com.google.protobuf.ByteString;
-import io.viewstamp.client.internal.Blocking;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 

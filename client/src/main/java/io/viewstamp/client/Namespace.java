@@ -1,6 +1,5 @@
 package io.viewstamp.client;
 
-import io.viewstamp.client.internal.Blocking;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.ShardSetInfo;
 import java.time.Duration;

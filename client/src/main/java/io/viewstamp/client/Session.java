@@ -1,7 +1,6 @@
 package io.viewstamp.client;
 
 import com.google.protobuf.ByteString;
-import io.viewstamp.client.internal.Blocking;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.viewstamp.client;
 
-import io.viewstamp.client.internal.Blocking;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.viewstamp.client;
 
-import io.viewstamp.client.internal.Blocking;
 import java.util.concurrent.CompletableFuture;
 
 /** A connection to one cluster. Create one per process and share it between threads. */

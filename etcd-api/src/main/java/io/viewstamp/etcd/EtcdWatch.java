@@ -15,6 +15,7 @@ import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     /** The objects of a watch here and in the embedded client. */
     private static final long WATCH_OVERHEAD_BYTES = 1536;
 
-    private static final long MIN_REOPEN_DELAY_MILLIS = 50;
-    private static final long MAX_REOPEN_DELAY_MILLIS = 2000;
+    private static final ExponentialBackoff REOPEN_BACKOFF_MILLIS = new ExponentialBackoff(50, 2000);
 
     private final WatchHandler stream;
     private final long id;
@@ -45,7 +45,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     /** Covers the watch and its held responses. */
     private final Reservation reservation;
 
-    private long reopenDelayMillis = MIN_REOPEN_DELAY_MILLIS;
+    private int reopenCount;
 
     /** Every matching event up to this revision has been received; -1 until the watch is created. */
     private long completeRevision = -1;
@@ -145,7 +145,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
             return;
         }
         if (response.getEventsCount() > 0 && response.getCompleteRevision() > completeRevision) {
-            reopenDelayMillis = MIN_REOPEN_DELAY_MILLIS;
+            reopenCount = 0;
         }
         boolean isFirst = completeRevision < 0;
         completeRevision = computeCompleteRevision(response);
@@ -194,7 +194,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         }
         assembler.discardFragments();
         reservation.resize(getRetainedBytes());
-        reopenDelayMillis = Math.min(2 * reopenDelayMillis, MAX_REOPEN_DELAY_MILLIS);
+        reopenCount++;
         reopenLater();
     }
 
@@ -205,7 +205,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
                 .close();
         nativeWatch = null;
         isPaused = false;
-        long delayMillis = ThreadLocalRandom.current().nextLong(reopenDelayMillis / 2, reopenDelayMillis);
+        long delayMillis = REOPEN_BACKOFF_MILLIS.getJitteredDelay(reopenCount, ThreadLocalRandom.current());
         stream.keyspace.schedule(this::reopenWatch, Duration.ofMillis(delayMillis));
     }
 

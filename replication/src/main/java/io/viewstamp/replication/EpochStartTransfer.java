@@ -1,11 +1,13 @@
 package io.viewstamp.replication;
 
+import io.viewstamp.timing.ExponentialBackoff;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Fetches the committed state at the start of the epoch, trying the current and previous members in turn. */
 final class EpochStartTransfer {
-    private static final int MAX_BACKOFF_EXPONENT = 6;
+    private static final ExponentialBackoff STALL_TIMEOUT_MILLIS =
+            new ExponentialBackoff(Timeouts.RETRY_MILLIS, 64 * Timeouts.RETRY_MILLIS);
 
     private final ReplicaContext context;
     private final List<String> sources;
@@ -32,8 +34,7 @@ final class EpochStartTransfer {
 
     void tick() {
         transfer.tick();
-        int exponent = Math.min(attemptCount / sources.size(), MAX_BACKOFF_EXPONENT);
-        if (transfer.isStalled(Timeouts.RETRY_MILLIS << exponent)) {
+        if (transfer.isStalled(STALL_TIMEOUT_MILLIS.getDelay(attemptCount / sources.size()))) {
             transfer = startTransfer(context, sources.get(++attemptCount % sources.size()));
         }
     }

@@ -1,11 +1,12 @@
 package io.viewstamp.replication;
 
+import io.viewstamp.timing.ExponentialBackoff;
+
 /** Schedules retransmissions with exponential backoff. */
 final class RetryTimer {
     private final ProtocolClock clock;
-    private final long initialMillis;
-    private final long maxMillis;
-    private long intervalMillis;
+    private final ExponentialBackoff backoffMillis;
+    private int retryCount;
     private long startMillis;
 
     RetryTimer(ProtocolClock clock) {
@@ -14,22 +15,21 @@ final class RetryTimer {
 
     RetryTimer(ProtocolClock clock, long initialMillis, long maxMillis) {
         this.clock = clock;
-        this.initialMillis = initialMillis;
-        this.maxMillis = maxMillis;
+        this.backoffMillis = new ExponentialBackoff(initialMillis, maxMillis);
         reset();
     }
 
     void reset() {
-        intervalMillis = initialMillis;
+        retryCount = 0;
         startMillis = clock.getMillis();
     }
 
     /** Returns true, and starts a longer interval, if the current one has elapsed. */
     boolean pollExpired() {
-        if (clock.getMillisSince(startMillis) < intervalMillis) {
+        if (clock.getMillisSince(startMillis) < backoffMillis.getDelay(retryCount)) {
             return false;
         }
-        intervalMillis = Math.min(2 * intervalMillis, maxMillis);
+        retryCount++;
         startMillis = clock.getMillis();
         return true;
     }

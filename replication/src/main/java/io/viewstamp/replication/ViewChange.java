@@ -4,6 +4,7 @@ import io.viewstamp.replication.Message.DoViewChange;
 import io.viewstamp.replication.Message.StartView;
 import io.viewstamp.replication.Message.StartViewChange;
 import io.viewstamp.replication.Message.SuspectPrimary;
+import io.viewstamp.timing.ExponentialBackoff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * are until the whole log of the new view has arrived.
  */
 final class ViewChange implements Role {
-    private static final int MAX_BACKOFF_EXPONENT = 3;
+    private static final ExponentialBackoff TIMEOUT_MILLIS =
+            new ExponentialBackoff(Timeouts.VIEW_CHANGE_MILLIS, 8 * Timeouts.VIEW_CHANGE_MILLIS);
 
     private final ReplicaContext context;
     private final Suspicions suspicions;
@@ -28,7 +30,7 @@ final class ViewChange implements Role {
         suspicions = new Suspicions(context);
         retryTimer = new RetryTimer(context.clock);
         votes = new Votes(context);
-        long baseMillis = Timeouts.VIEW_CHANGE_MILLIS << Math.min(failedViewCount, MAX_BACKOFF_EXPONENT);
+        long baseMillis = TIMEOUT_MILLIS.getDelay(failedViewCount);
         timeoutMillis = baseMillis + context.host.getRandom().nextLong(baseMillis / 4);
         startMillis = context.clock.getMillis();
     }

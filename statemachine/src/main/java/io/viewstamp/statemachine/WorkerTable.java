@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.WorkerState;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerTable {
     static final long RETENTION_MILLIS = 15 * 60_000;
 
-    private static final long MIN_BACKOFF_MILLIS = 1000;
-    private static final int MAX_BACKOFF_DOUBLINGS = 6;
+    private static final ExponentialBackoff BACKOFF_MILLIS = new ExponentialBackoff(1000, 64_000);
     private static final long FAILURE_COUNT_RETENTION_MILLIS = 5 * 60_000;
 
     private final ManagedShardSet shardSet;
@@ -198,8 +198,7 @@ final class WorkerTable {
     private void enterPhase(Worker worker, WorkerState.Phase phase) {
         setPhase(worker, phase);
         long durationMillis = switch (phase) {
-            case BACKING_OFF, PROBATION ->
-                MIN_BACKOFF_MILLIS << Math.min(worker.failureCount - 1, MAX_BACKOFF_DOUBLINGS);
+            case BACKING_OFF, PROBATION -> BACKOFF_MILLIS.getDelay(worker.failureCount - 1);
             case RECOVERED -> FAILURE_COUNT_RETENTION_MILLIS;
             case RESERVED -> worker.rejoinTimeoutMillis;
             case REMEMBERED -> RETENTION_MILLIS;

@@ -1,12 +1,16 @@
 package io.viewstamp.testkit;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.viewstamp.client.ClientBuilder;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,17 +35,18 @@ class ArchitectureTest {
     @CsvSource({
         "protocol, protocol",
         "security, security",
-        "client, client protocol security",
-        "etcd, etcd client protocol security",
+        "timing, timing",
+        "client, client protocol security timing",
+        "etcd, etcd client protocol security timing",
         "collections, collections",
-        "replication, replication collections",
-        "statemachine, statemachine protocol collections",
-        "management, management",
+        "replication, replication collections timing",
+        "statemachine, statemachine protocol collections timing",
+        "management, management timing",
         "storage, storage",
-        "server, server collections protocol security replication statemachine management storage",
+        "server, server collections protocol security replication statemachine management storage timing",
         "monitoring, monitoring server client protocol security replication",
-        "server.transport, server protocol security replication",
-        "server.hosting, server collections protocol security replication statemachine storage",
+        "server.transport, server protocol security replication timing",
+        "server.hosting, server collections protocol security replication statemachine storage timing",
     })
     void dependsOnlyOnTheAllowedModules(String module, String allowedModules) {
         noClasses()
@@ -83,5 +88,15 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class)
                 .check(CLASSES);
+    }
+
+    /** The builder is a documented name in the API's package, and has to create the implementation. */
+    @Test
+    void clientPackagesAreFreeOfCycles() {
+        slices().matching("io.viewstamp.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(equivalentTo(ClientBuilder.class), alwaysTrue())
+                .check(CLASSES.that(resideInAPackage("io.viewstamp.client..")));
     }
 }

@@ -76,7 +76,7 @@ final class Candidacy implements DefaultLeadership.Holder {
 
     void withdrawAfter(long timeoutNanos, Runnable onTimeout) {
         timeoutTimer = session.getContext()
-                .getCore()
+                .getRuntime()
                 .getLoop()
                 .schedule(
                         () -> {

@@ -1,8 +1,10 @@
 package io.viewstamp.client.internal;
 
-import io.viewstamp.client.core.ClientCore;
-import io.viewstamp.client.core.Failures;
+import io.viewstamp.client.core.call.ClientCore;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.spi.ClientLoop;
+import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.FailureCode;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +35,10 @@ final class ClientContext {
         this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : futureExecutor;
     }
 
+    ClientRuntime getRuntime() {
+        return core.getRuntime();
+    }
+
     ClientCore getCore() {
         return core;
     }
@@ -51,16 +57,16 @@ final class ClientContext {
     }
 
     long getNowNanos() {
-        return core.getNowNanos();
+        return core.getRuntime().getNowNanos();
     }
 
     /** Converts a value of {@link #getNowNanos} to one of {@link System#nanoTime}. */
     long toSystemNanos(long timeNanos) {
-        return core.getLoop().toSystemNanos(core.toLoopNanos(timeNanos));
+        return core.getRuntime().getLoop().toSystemNanos(core.getRuntime().toLoopNanos(timeNanos));
     }
 
     void runOnLoop(Runnable task) {
-        core.getLoop().execute(task);
+        core.getRuntime().getLoop().execute(task);
     }
 
     void setStreamSuspended(ResumableStream<?> stream, boolean suspended) {
@@ -80,7 +86,7 @@ final class ClientContext {
     /** Returns the executor for the future of the operation being started; null if a blocking call will wait for it. */
     @Nullable
     Executor getResultExecutor() {
-        return Blocking.isStartingCall() ? null : futureExecutor;
+        return IoThreads.isStartingBlockingCall() ? null : futureExecutor;
     }
 
     /** Creates a future that outlives the operation being started. */
@@ -123,7 +129,8 @@ final class ClientContext {
     }
 
     private void finishWithTimeout(VoidFuture future, String description, long timeoutNanos, Signal done) {
-        ClientLoop.Timer timer = core.getLoop()
+        ClientLoop.Timer timer = core.getRuntime()
+                .getLoop()
                 .schedule(
                         () -> future.fail(Failures.create(
                                 FailureCode.OUTCOME_UNKNOWN,

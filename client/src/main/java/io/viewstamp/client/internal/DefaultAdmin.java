@@ -3,13 +3,14 @@ package io.viewstamp.client.internal;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.Blocking;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Page;
-import io.viewstamp.client.core.AdminCall;
-import io.viewstamp.client.core.Durations;
-import io.viewstamp.client.core.Failures;
+import io.viewstamp.client.core.routing.AdminCall;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.BackupSource;
@@ -64,7 +65,8 @@ final class DefaultAdmin implements Admin {
             return future;
         }
         long deadlineNanos = context.getNowNanos() + timeoutNanos;
-        context.runOnLoop(() -> new AdminCall(context.getCore(), request, deadlineNanos, future).start());
+        context.runOnLoop(
+                () -> new AdminCall(context.getCore().getAnyNodeCalls(), request, deadlineNanos, future).start());
         return future;
     }
 

@@ -6,10 +6,10 @@ import io.viewstamp.client.ConnectionListener;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
-import io.viewstamp.client.core.ClientCore;
-import io.viewstamp.client.core.Durations;
-import io.viewstamp.client.core.Failures;
-import io.viewstamp.client.core.NamespaceChannel;
+import io.viewstamp.client.core.call.ClientCore;
+import io.viewstamp.client.core.call.NamespaceChannel;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.spi.ClientLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,12 +30,13 @@ public final class DefaultClient implements ViewstampClient {
 
     public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor, @Nullable ConnectionListener listener) {
         this.context = new ClientContext(core, callbackExecutor);
-        this.timeoutNanos =
-                Durations.toPositiveNanos("timeout", core.getSettings().timeout());
+        this.timeoutNanos = Durations.toPositiveNanos(
+                "timeout", core.getRuntime().getSettings().timeout());
         if (listener != null) {
             SerialExecutor executor = context.createSerialExecutor();
             // A separate task, because a direct executor would run the listener inside the core.
-            core.getMonitor()
+            core.getRuntime()
+                    .getMonitor()
                     .setListener((namespace, state) ->
                             context.runOnLoop(() -> executor.execute(() -> listener.onStateChanged(namespace, state))));
         }
@@ -43,7 +44,7 @@ public final class DefaultClient implements ViewstampClient {
 
     @Override
     public long getCount(ClientCounter counter) {
-        return context.getCore().getMonitor().getCount(counter);
+        return context.getRuntime().getMonitor().getCount(counter);
     }
 
     @Override
@@ -91,7 +92,7 @@ public final class DefaultClient implements ViewstampClient {
     }
 
     private void shutDownAfter(Signal sessionsEnded) {
-        ClientLoop.Timer timer = context.getCore()
+        ClientLoop.Timer timer = context.getRuntime()
                 .getLoop()
                 .schedule(() -> shutDown(false), Math.min(timeoutNanos, CLOSE_TIMEOUT_NANOS));
         // A separate task, because a session's last completion runs inside the core.

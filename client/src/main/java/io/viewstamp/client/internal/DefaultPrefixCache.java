@@ -8,10 +8,11 @@ import io.viewstamp.client.PrefixCache;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
-import io.viewstamp.client.core.ClientCore;
-import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.WatchResponse;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
 /** Lists a range, applies a watch from the next revision, and starts again after any error. */
 final class DefaultPrefixCache implements PrefixCache, StreamListener<WatchResponse> {
     private static final Logger LOG = LoggerFactory.getLogger(DefaultPrefixCache.class);
-    private static final long INITIAL_RELOAD_DELAY_NANOS = 100 * Durations.MILLISECOND_NANOS;
-    private static final long MAX_RELOAD_DELAY_NANOS = 5 * Durations.SECOND_NANOS;
+    private static final ExponentialBackoff RELOAD_DELAY_NANOS =
+            new ExponentialBackoff(100 * Durations.MILLISECOND_NANOS, 5 * Durations.SECOND_NANOS);
 
     private final DefaultNamespace namespace;
     private final ClientContext context;
@@ -144,15 +145,12 @@ final class DefaultPrefixCache implements PrefixCache, StreamListener<WatchRespo
             openFuture.completeExceptionally(cause);
             return;
         }
-        ClientCore core = context.getCore();
+        ClientRuntime runtime = context.getRuntime();
         context.runOnLoop(() -> {
-            if (!core.isClosed()) {
+            if (!runtime.isClosed()) {
                 LOG.warn("reloading a cache of namespace '{}': {}", namespace.getName(), cause.getMessage());
-                core.getLoop()
-                        .schedule(
-                                this::load,
-                                core.computeBackoffNanos(
-                                        INITIAL_RELOAD_DELAY_NANOS, retryCount, MAX_RELOAD_DELAY_NANOS));
+                runtime.getLoop()
+                        .schedule(this::load, RELOAD_DELAY_NANOS.getJitteredDelay(retryCount, runtime.getRandom()));
             }
         });
     }

@@ -7,10 +7,10 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
-import io.viewstamp.client.core.Call;
-import io.viewstamp.client.core.Completion;
-import io.viewstamp.client.core.Durations;
-import io.viewstamp.client.core.Failures;
+import io.viewstamp.client.core.call.Call;
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
@@ -80,7 +80,7 @@ final class DefaultSession implements Session {
         this.groupId = namespace.getChannel().getGroupId();
         this.ttlNanos = TimeUnit.MILLISECONDS.toNanos(info.getTtlMillis());
         this.validityNanos =
-                ttlNanos - (long) (ttlNanos * context.getCore().getSettings().driftMarginFraction());
+                ttlNanos - (long) (ttlNanos * context.getRuntime().getSettings().driftMarginFraction());
         this.deadlineNanos = firstSendNanos + validityNanos;
         this.endedFuture = context.createEventFuture();
     }

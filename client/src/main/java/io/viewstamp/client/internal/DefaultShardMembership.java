@@ -6,8 +6,8 @@ import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
-import io.viewstamp.client.core.Durations;
-import io.viewstamp.client.core.Failures;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -161,7 +161,7 @@ final class DefaultShardMembership implements ShardMembership {
         }
         // At feature level 1 the set has no backoff, and is likely to grant the shard to this worker again.
         session.getContext()
-                .getCore()
+                .getRuntime()
                 .getLoop()
                 .schedule(() -> holder.getOwnership().lose(LossReason.RESIGNED), Durations.SECOND_NANOS);
     }

@@ -1,6 +1,6 @@
 package io.viewstamp.client.internal;
 
-import io.viewstamp.client.core.Completion;
+import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Response;
 import java.util.function.Function;

@@ -2,12 +2,12 @@ package io.viewstamp.client.internal;
 
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
-import io.viewstamp.client.core.Alarm;
-import io.viewstamp.client.core.Call;
-import io.viewstamp.client.core.Completion;
-import io.viewstamp.client.core.Durations;
-import io.viewstamp.client.core.Failures;
-import io.viewstamp.client.core.NamespaceChannel;
+import io.viewstamp.client.core.call.Call;
+import io.viewstamp.client.core.call.NamespaceChannel;
+import io.viewstamp.client.core.runtime.Alarm;
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RenewSessionsRequest;
@@ -43,7 +43,7 @@ final class SessionKeeper {
     SessionKeeper(ClientContext context, NamespaceChannel channel) {
         this.context = context;
         this.channel = channel;
-        this.alarm = new Alarm(context.getCore(), this::runTimer);
+        this.alarm = new Alarm(context.getRuntime(), this::runTimer);
     }
 
     List<DefaultSession> listSessions() {

@@ -1,9 +1,9 @@
 package io.viewstamp.client.internal;
 
 import io.viewstamp.client.SessionOverview;
-import io.viewstamp.client.core.Call;
-import io.viewstamp.client.core.Completion;
-import io.viewstamp.client.core.Failures;
+import io.viewstamp.client.core.call.Call;
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ListSessionsRequest;

@@ -8,9 +8,10 @@ import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_UNSPEC
 
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.LossReason;
-import io.viewstamp.client.core.Alarm;
-import io.viewstamp.client.core.Durations;
+import io.viewstamp.client.core.runtime.Alarm;
+import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.internal.ShardRegistry.ListenerState;
+import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.ShardResignReason;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -69,12 +70,12 @@ final class ShardHolder implements DefaultLeadership.Holder {
                 FencingToken.forShard(membership.getSetId().shardSet(), shard, token),
                 executor,
                 this);
-        this.releaseAlarm = new Alarm(context.getCore(), this::checkReleaseTimeout);
+        this.releaseAlarm = new Alarm(context.getRuntime(), this::checkReleaseTimeout);
     }
 
     /** True while a shard callback starts a blocking call, which therefore cannot wait for shard callbacks. */
     static boolean isCallbackBlocking() {
-        return Blocking.isStartingCall() && IS_IN_CALLBACK.get();
+        return IoThreads.isStartingBlockingCall() && IS_IN_CALLBACK.get();
     }
 
     DefaultShardMembership getMembership() {

@@ -1,8 +1,12 @@
 package io.viewstamp.client.spi;
 
+import java.util.function.Supplier;
+
 /** Marks the threads that run a {@link ClientLoop}, so that a blocking call on one fails instead of deadlocking. */
 public final class IoThreads {
     private static final ThreadLocal<Boolean> IS_IO_THREAD = ThreadLocal.withInitial(() -> false);
+
+    private static final ThreadLocal<Boolean> IS_STARTING_BLOCKING_CALL = ThreadLocal.withInitial(() -> false);
 
     private IoThreads() {}
 
@@ -21,5 +25,21 @@ public final class IoThreads {
                     "blocking call on I/O thread " + Thread.currentThread().getName()
                             + " would stall session renewals; use the Async method or another thread");
         }
+    }
+
+    /** Starts an operation for whose result this thread will wait. */
+    public static <T> T startBlockingCall(Supplier<T> operation) {
+        checkBlockingAllowed();
+        IS_STARTING_BLOCKING_CALL.set(true);
+        try {
+            return operation.get();
+        } finally {
+            IS_STARTING_BLOCKING_CALL.set(false);
+        }
+    }
+
+    /** True inside {@link #startBlockingCall}. The operation's future has no callbacks, so the I/O thread may complete it. */
+    public static boolean isStartingBlockingCall() {
+        return IS_STARTING_BLOCKING_CALL.get();
     }
 }

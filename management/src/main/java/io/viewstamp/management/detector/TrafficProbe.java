@@ -1,6 +1,7 @@
 package io.viewstamp.management.detector;
 
 import io.viewstamp.management.Traffic;
+import io.viewstamp.timing.BaseRoundTrip;
 
 /**
  * Checks one peer when its replicas stop sending, which finds a silent failure long before its heartbeats time out.
@@ -9,19 +10,15 @@ import io.viewstamp.management.Traffic;
  * the deadline, even if each single stall would be tolerated.
  */
 final class TrafficProbe {
-    private static final long UNKNOWN = -1;
-
-    /** The estimate follows a longer route by 1 ms per second, so a peer that keeps stalling does not raise it. */
-    private static final int ROUND_TRIP_GROWTH_DIVISOR = 1000;
+    private static final int ROUND_TRIP_GROWTH_MILLIS_PER_SECOND = 1;
 
     private final long minStallNanos;
+    private final BaseRoundTrip roundTrip = new BaseRoundTrip(ROUND_TRIP_GROWTH_MILLIS_PER_SECOND);
     private boolean hadTraffic;
     private boolean pending;
     private boolean probedBefore;
     private long startNanos;
     private long ownDelayNanos;
-    private long roundTripNanos = UNKNOWN;
-    private long lastSampleNanos;
 
     /** The time at which the peer's earlier stalls no longer count. */
     private long stallExpiryNanos;
@@ -40,10 +37,10 @@ final class TrafficProbe {
         if (hadTraffic) {
             cancel(nowNanos);
         }
-        if (pending || !(silent || (roundTripNanos == UNKNOWN && !probedBefore))) {
+        if (pending || !(silent || (!roundTrip.hasSample() && !probedBefore))) {
             return false;
         }
-        pending = roundTripNanos != UNKNOWN;
+        pending = roundTrip.hasSample();
         probedBefore = true;
         startNanos = nowNanos;
         ownDelayNanos = 0;
@@ -64,11 +61,8 @@ final class TrafficProbe {
         if (sampleNanos < 0) {
             return 0;
         }
-        roundTripNanos = roundTripNanos == UNKNOWN
-                ? sampleNanos
-                : Math.min(sampleNanos, roundTripNanos + (nowNanos - lastSampleNanos) / ROUND_TRIP_GROWTH_DIVISOR);
-        lastSampleNanos = nowNanos;
-        return sampleNanos - roundTripNanos;
+        roundTrip.addSample(sampleNanos, nowNanos);
+        return sampleNanos - roundTrip.getNanos();
     }
 
     boolean isPending() {
@@ -86,7 +80,7 @@ final class TrafficProbe {
     }
 
     private long getExpectedResponseNanos() {
-        return startNanos + ownDelayNanos + 2 * roundTripNanos;
+        return startNanos + ownDelayNanos + 2 * roundTrip.getNanos();
     }
 
     private long getEarlierStallNanos(long nowNanos) {

@@ -2,6 +2,7 @@ package io.viewstamp.server.control;
 
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.server.DataPlane;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -9,8 +10,7 @@ import java.util.function.Supplier;
 
 /** Delays, deadlines and retries on the control event loop. A deadline is a value of the node's monotonic clock. */
 final class Scheduler {
-    private static final long MIN_BACKOFF_MILLIS = 10;
-    private static final long MAX_BACKOFF_MILLIS = 250;
+    private static final ExponentialBackoff BACKOFF_MILLIS = new ExponentialBackoff(10, 250);
 
     private final DataPlane dataPlane;
 
@@ -46,23 +46,20 @@ final class Scheduler {
     /** Repeats {@code attempt} while its failure is retryable; near the deadline, fails with the latest failure. */
     <T> CompletableFuture<T> retry(long deadlineNanos, Supplier<CompletableFuture<T>> attempt) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        runAttempt(deadlineNanos, attempt, MIN_BACKOFF_MILLIS, result);
+        runAttempt(deadlineNanos, attempt, 0, result);
         return result;
     }
 
     private <T> void runAttempt(
-            long deadlineNanos,
-            Supplier<CompletableFuture<T>> attempt,
-            long backoffMillis,
-            CompletableFuture<T> result) {
+            long deadlineNanos, Supplier<CompletableFuture<T>> attempt, int retryCount, CompletableFuture<T> result) {
         consume(Futures.invoke(attempt), result::complete, failure -> {
-            long delayMillis = dataPlane.getRandom().nextLong(backoffMillis / 2, backoffMillis + 1);
-            if (!failure.isRetryable() || getRemainingMillis(deadlineNanos) <= delayMillis + MIN_BACKOFF_MILLIS) {
+            long delayMillis = BACKOFF_MILLIS.getJitteredDelay(retryCount, dataPlane.getRandom());
+            if (!failure.isRetryable()
+                    || getRemainingMillis(deadlineNanos) <= delayMillis + BACKOFF_MILLIS.initialDelay()) {
                 result.completeExceptionally(failure);
                 return;
             }
-            long nextBackoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-            schedule(delayMillis, () -> runAttempt(deadlineNanos, attempt, nextBackoffMillis, result));
+            schedule(delayMillis, () -> runAttempt(deadlineNanos, attempt, retryCount + 1, result));
         });
     }
 

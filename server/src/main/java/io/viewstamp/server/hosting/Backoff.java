@@ -1,25 +1,25 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.timing.ExponentialBackoff;
+
 /** A delay that doubles with each failure, and starts over after a long time without one. */
 public final class Backoff {
-    private final long minDelayNanos;
-    private final long maxDelayNanos;
-    private long delayNanos;
+    private final ExponentialBackoff backoffNanos;
+    private int retryCount;
     private long lastFailureNanos;
     private int totalCount;
 
     public Backoff(long minDelayNanos, long maxDelayNanos) {
-        this.minDelayNanos = minDelayNanos;
-        this.maxDelayNanos = maxDelayNanos;
+        backoffNanos = new ExponentialBackoff(minDelayNanos, maxDelayNanos);
     }
 
     /** Records a failure. */
     public long getNextDelayNanos(long nowNanos) {
-        boolean recurring = totalCount > 0 && nowNanos - lastFailureNanos < 4 * maxDelayNanos;
-        delayNanos = recurring ? Math.min(2 * delayNanos, maxDelayNanos) : minDelayNanos;
+        boolean recurring = totalCount > 0 && nowNanos - lastFailureNanos < 4 * backoffNanos.maxDelay();
+        retryCount = recurring ? retryCount + 1 : 0;
         lastFailureNanos = nowNanos;
         totalCount++;
-        return delayNanos;
+        return backoffNanos.getDelay(retryCount);
     }
 
     /** Returns the number of failures so far. */

@@ -3,6 +3,7 @@ package io.viewstamp.server.transport;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,8 +26,9 @@ final class PeerLink implements ChannelListener {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
     private static final int MAX_UNACKNOWLEDGED_SWEEPS = 4;
     private static final int MAX_UNUSED_SWEEPS = 75;
-    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+    private static final ExponentialBackoff BACKOFF_NANOS =
+            new ExponentialBackoff(TimeUnit.MILLISECONDS.toNanos(10), MAX_BACKOFF_NANOS);
     private static final byte[] KEEPALIVE_FRAME = {};
 
     private final Transport transport;
@@ -126,8 +128,7 @@ final class PeerLink implements ChannelListener {
     }
 
     private long getNextBackoffNanos() {
-        failureCount++;
-        return Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(failureCount, 10));
+        return BACKOFF_NANOS.getDelay(++failureCount);
     }
 
     private void onAttemptFinished(OutboundHandshake.Outcome outcome) {

@@ -1,0 +1,151 @@
+package io.viewstamp.client.core.call;
+
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Request;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One operation on a namespace with all its attempts. It is also its own queue node and loop task. */
+public final class Call implements Runnable {
+    enum Kind {
+        READ,
+        RENEWAL,
+        WRITE,
+        STREAM
+    }
+
+    final NamespaceChannel channel;
+    final Kind kind;
+    final Completion completion;
+
+    /** Builds each attempt, except for a write. */
+    final @Nullable Supplier<Request.Builder> requestFactory;
+
+    final @Nullable Command command;
+    long deadlineNanos = Durations.NEVER;
+
+    /** The only group that may serve this call; 0 for whichever group has the namespace's name. */
+    long pinnedGroupId;
+
+    /** True if the call counts toward the client's limit of pending calls. */
+    boolean admitted;
+
+    long queuedNanos;
+
+    /** The attempt that the call waits for; null while the call waits to be sent. */
+    @Nullable
+    Attempt attempt;
+
+    /** The latest of the attempts without a response, which are linked to each other. */
+    @Nullable
+    Attempt openAttempts;
+
+    /** The exactly-once number of a write; 0 before its first attempt under the current client id. */
+    long requestNumber;
+
+    /** True once an attempt of a write has ended without a definite answer. */
+    boolean outcomeUnknown;
+
+    @Nullable
+    CallQueue queue;
+
+    @Nullable
+    Call previous;
+
+    @Nullable
+    Call next;
+
+    private Call(
+            NamespaceChannel channel,
+            Kind kind,
+            @Nullable Supplier<Request.Builder> requestFactory,
+            @Nullable Command command,
+            Completion completion) {
+        this.channel = channel;
+        this.kind = kind;
+        this.requestFactory = requestFactory;
+        this.command = command;
+        this.completion = completion;
+    }
+
+    /** Creates a call that may be repeated freely. Renewals overtake other calls. Takes ownership of {@code request}. */
+    public static Call createRead(NamespaceChannel channel, Request.Builder request, Completion completion) {
+        return new Call(
+                channel, request.hasRenewSessions() ? Kind.RENEWAL : Kind.READ, () -> request, null, completion);
+    }
+
+    public static Call createRenewal(
+            NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
+        return new Call(channel, Kind.RENEWAL, requestFactory, null, completion);
+    }
+
+    static Call createRead(NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
+        return new Call(channel, Kind.READ, requestFactory, null, completion);
+    }
+
+    public static Call createWrite(NamespaceChannel channel, Command command, Completion completion) {
+        return new Call(channel, Kind.WRITE, null, command, completion);
+    }
+
+    /** Creates a stream that is reopened after each failover. Its deadline applies until the first message. */
+    public static Call createStream(
+            NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
+        return new Call(channel, Kind.STREAM, requestFactory, null, completion);
+    }
+
+    public Call withDeadline(long deadlineNanos) {
+        this.deadlineNanos = deadlineNanos;
+        return this;
+    }
+
+    /** Makes the call fail with NAMESPACE_NOT_FOUND once {@code groupId} has ended; 0 pins nothing. */
+    public Call pinToGroup(long groupId) {
+        this.pinnedGroupId = groupId;
+        return this;
+    }
+
+    /** Starts the call on the loop, unless too many are pending. Callable from any thread. */
+    public void submit() {
+        channel.submitCall(this);
+    }
+
+    /** Starts the call regardless of the limit of pending calls. */
+    public void start() {
+        channel.startCall(this);
+    }
+
+    /** Ends a stream without a further completion. */
+    public void cancelStream() {
+        channel.cancelStream(this);
+    }
+
+    /** Asks an established watch for a progress response; does nothing in any other state. */
+    public void requestProgress() {
+        channel.requestProgress(this);
+    }
+
+    @Override
+    public void run() {
+        start();
+    }
+
+    /** Returns true if a write that ends now, without a result, may be applied. */
+    boolean mayBeApplied() {
+        return outcomeUnknown || (kind == Kind.WRITE && openAttempts != null);
+    }
+
+    /** Stops waiting for the response to {@code closed}. */
+    void closeAttempt(Attempt closed) {
+        closed.call = null;
+        if (openAttempts == closed) {
+            openAttempts = closed.previous;
+        }
+        for (Attempt open = openAttempts; open != null; open = open.previous) {
+            if (open.previous == closed) {
+                open.previous = closed.previous;
+            }
+        }
+    }
+}

@@ -1,0 +1,415 @@
+package io.viewstamp.client.core.call;
+
+import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.runtime.Durations.NEVER;
+import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
+
+import io.viewstamp.client.ClientCounter;
+import io.viewstamp.client.core.connection.NodeConnection;
+import io.viewstamp.client.core.connection.OpenRequest;
+import io.viewstamp.client.core.flow.SendScheduler;
+import io.viewstamp.client.core.routing.Member;
+import io.viewstamp.client.core.routing.MemberSelector;
+import io.viewstamp.client.core.routing.RouteTracker;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.RouteMember;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the calls of one namespace to the members of its group, until each has a result or its deadline passes. */
+public final class NamespaceChannel {
+    /** A call waits for a batch for at most its timeout divided by this. */
+    private static final int BATCH_TIMEOUT_DIVISOR = 5;
+
+    private final ClientCore core;
+    private final ClientRuntime runtime;
+    private final String name;
+    private final MemberSelector selector;
+    private final RouteTracker routes;
+    private final PendingCalls calls;
+    private final OutageDetector outageDetector;
+    private final Runnable sendTask = this::sendCalls;
+    private @Nullable Consumer<Failure> groupEndListener;
+
+    @SuppressWarnings("UnusedVariable") // Only its reachability matters.
+    private @Nullable Object owner;
+
+    private @Nullable Failure overloadFailure;
+    private boolean addedToCore;
+    private boolean usedSinceSweep;
+    private boolean registering;
+
+    /** Callable from any thread. */
+    public NamespaceChannel(ClientCore core, String name) {
+        this.core = core;
+        this.runtime = core.getRuntime();
+        this.name = name;
+        this.selector = new MemberSelector(runtime, core.getConnections());
+        this.routes = new RouteTracker(runtime, core.getAnyNodeCalls(), name, selector, new RouteListener());
+        this.outageDetector = new OutageDetector(runtime, name, routes::describeProblem);
+        this.calls = new PendingCalls(core, routes::getGroupId);
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns the current group id, or 0. Inside a successful completion it is the group that answered. */
+    public long getGroupId() {
+        return routes.getGroupId();
+    }
+
+    /** Sets the listener that learns that the current group was deleted or replaced. */
+    public void setGroupEndListener(Consumer<Failure> listener) {
+        groupEndListener = listener;
+    }
+
+    /** Keeps {@code handle} reachable for as long as this channel is. Call before the channel is shared. */
+    public void setOwner(Object handle) {
+        owner = handle;
+    }
+
+    /** Adopts {@code route} if it is newer than the known one. */
+    public void offerRoute(Route route) {
+        addToCore();
+        routes.offerRoute(route, null);
+    }
+
+    void submitCall(Call call) {
+        if (core.tryAdmitCall()) {
+            call.admitted = true;
+            runtime.getLoop().execute(call);
+        } else {
+            runtime.getMonitor().incrementCount(ClientCounter.CALLS);
+            runtime.getMonitor().incrementCount(ClientCounter.FAILED_CALLS);
+            call.completion.onFailure(Failures.create(
+                    FailureCode.OVERLOADED,
+                    "the client has reached maxPendingCalls="
+                            + runtime.getSettings().maxPendingCalls()));
+        }
+    }
+
+    void startCall(Call call) {
+        runtime.getMonitor().incrementCount(ClientCounter.CALLS);
+        long nowNanos = runtime.getNowNanos();
+        if (runtime.isClosed()) {
+            calls.failCalls(List.of(call), Failures.CLIENT_CLOSED);
+        } else if (call.pinnedGroupId != 0 && call.pinnedGroupId != getGroupId()) {
+            calls.failCalls(List.of(call), createGroupEndedFailure(call.pinnedGroupId));
+        } else if (call.admitted && calls.getQueue(call).exceedsQueueDelayLimit(call, nowNanos)) {
+            calls.failCalls(List.of(call), getOverloadFailure());
+        } else {
+            addToCore();
+            calls.enqueueCall(call, nowNanos);
+            sendCalls(nowNanos);
+        }
+    }
+
+    void cancelStream(Call call) {
+        calls.removeCall(call);
+        runtime.wakeAt(0);
+    }
+
+    void requestProgress(Call call) {
+        calls.requestProgress(call);
+    }
+
+    void onTimer(long nowNanos) {
+        List<Call> expiredCalls = calls.listExpiredCalls(nowNanos);
+        if (!expiredCalls.isEmpty()) {
+            calls.failCalls(
+                    expiredCalls,
+                    Failures.create(
+                            FailureCode.UNAVAILABLE,
+                            "timeout elapsed for namespace '" + name + "': " + routes.describeProblem()));
+        }
+        if (calls.hasQueuedCalls()) {
+            outageDetector.onTimer(nowNanos);
+            selector.markLateMembers(nowNanos);
+            sendCalls(nowNanos);
+        }
+    }
+
+    void onConnectionChanged(NodeConnection connection) {
+        if (!connection.isReady()) {
+            calls.onConnectionLost(connection);
+        }
+        routes.onConnectionChanged(connection, runtime.getNowNanos());
+        sendCalls();
+    }
+
+    void onAddressChanged(RouteMember member) {
+        routes.updateAddress(member);
+    }
+
+    void onRouteChanged(Route route, NodeConnection sender) {
+        routes.offerRoute(route, sender);
+    }
+
+    /** Reopening a stream costs more than a call, so streams stay with a suspected primary until that is confirmed. */
+    void onMembersChanged() {
+        Predicate<Member> removed = member -> !selector.getMembers().contains(member);
+        calls.retryCalls(
+                removed,
+                removed.or(member -> member.connection.isUnresponsive()
+                        || (member.connection.isSuspected() && member != selector.getPrimary())));
+        sendCalls();
+    }
+
+    boolean usesConnection(NodeConnection connection) {
+        return selector.getMembers().stream().anyMatch(member -> member.connection == connection);
+    }
+
+    void collectMemberAddresses(Set<String> addresses) {
+        selector.getMembers().forEach(member -> addresses.add(member.connection.getAddress()));
+    }
+
+    void close(boolean unregister) {
+        if (unregister && calls.writes.isRegisteredAndIdle()) {
+            selector.getMembers().stream()
+                    .map(member -> member.connection)
+                    .filter(NodeConnection::isReady)
+                    .findFirst()
+                    .ifPresent(connection -> connection.sendRequest(
+                            calls.writes.createUnregistration().setGroupId(getGroupId()),
+                            OpenRequest.create(OpenRequest.Kind.PROMPT, (response, nowNanos) -> {}),
+                            runtime.getNowNanos()));
+        }
+        calls.failCalls(calls.listCalls(), Failures.CLIENT_CLOSED);
+    }
+
+    /** Returns true if the core may drop this channel, which then adds itself again at its next use. */
+    boolean detachIfUnused() {
+        boolean mustKeepClientId = calls.hadUnknownOutcome() && getGroupId() != 0;
+        if (!usedSinceSweep && !mustKeepClientId && !calls.hasQueuedCalls() && !calls.hasEstablishedStreams()) {
+            addedToCore = false;
+            routes.setAttached(false);
+        }
+        usedSinceSweep = false;
+        return !addedToCore;
+    }
+
+    private void addToCore() {
+        usedSinceSweep = true;
+        if (!addedToCore) {
+            addedToCore = true;
+            core.addChannel(this);
+            routes.setAttached(true);
+        }
+    }
+
+    private void sendCalls() {
+        sendCalls(runtime.getNowNanos());
+    }
+
+    /** Sends what may be sent. Runs no completion, so every caller may use it. */
+    private void sendCalls(long nowNanos) {
+        if (runtime.isClosed()) {
+            return;
+        }
+        if (calls.writes.needsRegistration(runtime, nowNanos) && !registering) {
+            enqueueRegistration(nowNanos);
+        }
+        boolean hedging = selector.hasLateCalls(nowNanos);
+        Member member = hedging || calls.hasUnsentCalls() ? routes.acquireMember(nowNanos) : null;
+        if (member == null) {
+            return;
+        }
+        if (hedging) {
+            calls.retryCalls(other -> other.isLate(nowNanos), other -> false);
+        }
+        SendScheduler scheduler = member.connection.getScheduler();
+        for (Call call = calls.peekSendable(member, nowNanos);
+                call != null;
+                call = calls.peekSendable(member, nowNanos)) {
+            long latestNanos = call.queuedNanos + (call.deadlineNanos - call.queuedNanos) / BATCH_TIMEOUT_DIVISOR;
+            if (call.kind != Call.Kind.RENEWAL && !scheduler.tryAcquireTurn(sendTask, latestNanos, nowNanos)) {
+                return;
+            }
+            sendAttempt(call, member, nowNanos);
+        }
+    }
+
+    private void sendAttempt(Call call, Member member, long nowNanos) {
+        Request.Builder request =
+                call.requestFactory == null ? calls.writes.createAttempt(call) : call.requestFactory.get();
+        long timeoutMillis =
+                call.deadlineNanos == NEVER ? 0 : Math.max(1, (call.deadlineNanos - nowNanos) / MILLISECOND_NANOS);
+        request.setGroupId(getGroupId()).setTimeoutMillis((int) Math.min(timeoutMillis, Integer.MAX_VALUE));
+        runtime.getMonitor().incrementCount(ClientCounter.ATTEMPTS);
+        Attempt attempt = new Attempt(call, member, routes.getViewCount());
+        if (member == selector.getPrimary()) {
+            member.connection.retain();
+        }
+        member.connection.sendRequest(request, attempt, nowNanos);
+        calls.getQueue(call).markSent(call, attempt);
+    }
+
+    /** A repeated registration only leaves an unused client-table entry, so it is retried like a read. */
+    private void enqueueRegistration(long nowNanos) {
+        registering = true;
+        WritePipeline writes = calls.writes;
+        Completion completion = Completion.of(
+                response -> {
+                    registering = false;
+                    writes.completeRegistrationStep(response.getWrite().getClientId());
+                },
+                failure -> {
+                    registering = false;
+                    if (failure.getCode() == FailureCode.CLIENT_EVICTED) {
+                        writes.completeRegistrationStep(0);
+                    } else if (failure.getCode() != FailureCode.UNAVAILABLE) {
+                        List<Call> queuedWrites = new ArrayList<>();
+                        writes.getQueue().collectCalls(queuedWrites);
+                        calls.failCalls(queuedWrites, failure);
+                    }
+                });
+        calls.enqueueCall(
+                Call.createRead(this, writes::createRegistrationStep, completion)
+                        .withDeadline(nowNanos + 10 * SECOND_NANOS),
+                nowNanos);
+    }
+
+    void onResponse(Call call, Attempt attempt, Response response, long nowNanos) {
+        if (call.queue == null && !response.hasFailure()) {
+            call.completion.onSuccess(response);
+            return;
+        }
+        CallQueue queue = calls.getQueue(call);
+        attempt.member.recordResponse(nowNanos);
+        if (response.hasFailure()) {
+            handleFailure(call, attempt, response, nowNanos);
+        } else {
+            queue.recordResult(attempt, response, nowNanos);
+            if (call.kind == Call.Kind.STREAM) {
+                calls.establishStream(call);
+            } else {
+                calls.removeCall(call);
+            }
+            recordServing(attempt.member, nowNanos);
+            call.completion.onSuccess(response);
+        }
+        // Renewals and streams are few, and are worth a late attempt.
+        if (queue.hasUnsentCalls() && (call.kind == Call.Kind.READ || call.kind == Call.Kind.WRITE)) {
+            calls.failCalls(
+                    queue.listLateCalls(
+                            attempt.member.connection.getRoundTrips().getMeanNanos(), nowNanos),
+                    getOverloadFailure());
+        }
+        sendCalls(nowNanos);
+    }
+
+    private void handleFailure(Call call, Attempt attempt, Response response, long nowNanos) {
+        Failure failure = response.getFailure();
+        CallQueue queue = calls.getQueue(call);
+        // The call does not wait for an attempt that it has sent again, so only a result of that attempt matters.
+        boolean awaited = attempt == call.attempt || call.kind == Call.Kind.STREAM;
+        call.closeAttempt(attempt);
+        call.outcomeUnknown |= call.kind == Call.Kind.WRITE && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+        if (WritePipeline.isExecutedResult(failure.getCode())) {
+            queue.recordResult(attempt, response, nowNanos);
+            recordServing(attempt.member, nowNanos);
+            calls.endAttempts(call);
+            call.outcomeUnknown = false;
+            calls.failCalls(List.of(call), failure);
+        } else if (awaited) {
+            handleRefusal(call, attempt, failure, nowNanos);
+        }
+    }
+
+    private void handleRefusal(Call call, Attempt attempt, Failure failure, long nowNanos) {
+        CallQueue queue = calls.getQueue(call);
+        switch (failure.getCode()) {
+            case NOT_PRIMARY, UNAVAILABLE, OUTCOME_UNKNOWN -> {
+                calls.scheduleRetry(call);
+                routes.setLastErrorMessage(failure.getMessage());
+                // A view change since the attempt explains the refusal, and the member may serve again.
+                if (attempt.viewCount == routes.getViewCount()) {
+                    attempt.member.recordRefusal(runtime, failure, nowNanos);
+                }
+                routes.offerRoute(failure.getRoute(), attempt.member.connection);
+            }
+            case OVERLOADED, OUT_OF_ORDER -> {
+                recordServing(attempt.member, nowNanos);
+                // No predecessor explains OUT_OF_ORDER for the first pending write, which must not retry in a loop.
+                if (failure.getCode() == FailureCode.OVERLOADED || call == queue.getHead()) {
+                    queue.recordOverload(runtime, failure, nowNanos);
+                    routes.setLastErrorMessage(failure.getMessage());
+                }
+                calls.scheduleRetry(call);
+            }
+            case NAMESPACE_NOT_FOUND -> {
+                calls.scheduleRetry(call);
+                routes.retireGroup();
+            }
+            case CLIENT_EVICTED -> {
+                // The pause keeps a full client table from causing a loop of registrations.
+                queue.markNotInFlight(call);
+                calls.writes.getQueue().recordOverload(runtime, failure, nowNanos);
+                recordServing(attempt.member, nowNanos);
+                calls.failCalls(
+                        call.kind == Call.Kind.WRITE
+                                ? calls.writes.recoverFromEviction(calls::endAttempts)
+                                : List.of(call),
+                        failure);
+            }
+            default -> calls.failCalls(List.of(call), failure);
+        }
+    }
+
+    private void recordServing(Member member, long nowNanos) {
+        routes.recordServing(member, nowNanos);
+        outageDetector.onServed();
+    }
+
+    private Failure getOverloadFailure() {
+        if (overloadFailure == null) {
+            overloadFailure = Failures.create(
+                    FailureCode.UNAVAILABLE,
+                    "namespace '" + name + "' is overloaded, and cannot answer within the timeout");
+        }
+        return overloadFailure;
+    }
+
+    private Failure createGroupEndedFailure(long groupId) {
+        return Failures.create(
+                FailureCode.NAMESPACE_NOT_FOUND,
+                "group " + groupId + " of namespace '" + name + "' was deleted or replaced");
+    }
+
+    private final class RouteListener implements RouteTracker.Listener {
+        /** The failures are a separate task, because completions may start new calls. */
+        @Override
+        public Runnable detachFromGroup() {
+            Failure failure = createGroupEndedFailure(getGroupId());
+            List<Call> failedCalls = calls.detachFromGroup();
+            return () -> {
+                calls.failCalls(failedCalls, failure);
+                if (groupEndListener != null) {
+                    groupEndListener.accept(failure);
+                }
+            };
+        }
+
+        @Override
+        public void onMembersChanged() {
+            NamespaceChannel.this.onMembersChanged();
+        }
+
+        @Override
+        public void onResolveFailed(Failure failure) {
+            calls.failCalls(calls.listCalls(), failure);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * Queues and retries calls: exactly-once writes, streams and deadlines. The entry points are {@code ClientCore} and {@code Call}.
+ * Runs on the client loop.
+ */
+@NullMarked
+package io.viewstamp.client.core.call;
+
+import org.jspecify.annotations.NullMarked;

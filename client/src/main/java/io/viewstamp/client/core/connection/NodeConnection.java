@@ -1,0 +1,466 @@
+package io.viewstamp.client.core.connection;
+
+import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.runtime.Durations.NEVER;
+import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.client.ClientCounter;
+import io.viewstamp.client.core.flow.RoundTripEstimator;
+import io.viewstamp.client.core.flow.SendScheduler;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.spi.Transport;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureGate;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.HelloReply;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.timing.ExponentialBackoff;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The multiplexed connection to one address, reopened on demand, and what the client remembers about that node.
+ *
+ * <p>Requests are sent only after the handshake. A write that waits for a dead or paused node is therefore known not
+ * to have been applied.
+ *
+ * <p>A late response causes a ping, which a node answers without waiting for its disk or its peers. If that is late too,
+ * the node is <em>suspected</em>, and calls move to other members. The connection stays open for seconds longer, as
+ * replacing one that is only slow adds to the load that made it slow.
+ */
+public final class NodeConnection {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeConnection.class);
+    /** Also the time after which a handshake is suspected. Asking a second node sooner would multiply a storm of handshakes. */
+    private static final long UNRESPONSIVE_NANOS = SECOND_NANOS;
+
+    /** Doubles with each consecutive timeout of a ping, which a large frame on a slow link may precede. */
+    private static final ExponentialBackoff FAILURE_TIMEOUT_NANOS =
+            new ExponentialBackoff(3 * SECOND_NANOS, 12 * SECOND_NANOS);
+
+    /** For a connection that the host has accepted. A new one would join the end of the same backlog. */
+    private static final long HANDSHAKE_TIMEOUT_NANOS = 15 * SECOND_NANOS;
+
+    private static final long MAX_PING_DELAY_NANOS = 2 * SECOND_NANOS;
+    private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND_NANOS;
+    private static final ExponentialBackoff RECONNECT_DELAY_NANOS =
+            new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
+
+    private final ClientRuntime runtime;
+    private final ConnectionPool pool;
+    private final String address;
+    private final RequestTable requests = new RequestTable();
+    private final RoundTripEstimator roundTrips = new RoundTripEstimator();
+    private final SendScheduler scheduler;
+    private Transport.@Nullable Connection connection;
+
+    /** Distinguishes the current connection's events from those of closed ones. */
+    private int generation;
+
+    private boolean accepted;
+    private boolean ready;
+    private boolean connectRequested;
+    private boolean suspected;
+    private boolean unresponsive;
+    private int featureLevel = FeatureLevel.UNKNOWN;
+
+    /** False for a connection that served only look-ups or as a standby; such a connection is closed when idle. */
+    private boolean retained;
+
+    private int failureCount;
+    private long reconnectNanos;
+    private long keepOpenUntilNanos;
+    private int timeoutCount;
+    private long lastFrameNanos;
+
+    /** The last response, or the first request after it if none was in flight. */
+    private long waitingSinceNanos;
+
+    /** The start of the handshake or ping that no response has followed yet. */
+    private long probeStartNanos = NEVER;
+
+    /** Pings since the last other response. */
+    private int pingCount;
+
+    private @Nullable Failure lastFailure;
+
+    NodeConnection(ClientRuntime runtime, ConnectionPool pool, String address) {
+        this.pool = pool;
+        this.runtime = runtime;
+        this.address = address;
+        this.scheduler = new SendScheduler(runtime);
+    }
+
+    public String getAddress() {
+        return address;
+    }
+
+    public SendScheduler getScheduler() {
+        return scheduler;
+    }
+
+    public RoundTripEstimator getRoundTrips() {
+        return roundTrips;
+    }
+
+    public int getFeatureLevel() {
+        return featureLevel;
+    }
+
+    public boolean isReady() {
+        return ready;
+    }
+
+    /** True from a request to connect until the handshake ends or is overdue. */
+    public boolean isConnecting(long nowNanos) {
+        return connectRequested || (connection != null && !ready && nowNanos < probeStartNanos + UNRESPONSIVE_NANOS);
+    }
+
+    public long getReconnectNanos() {
+        return reconnectNanos;
+    }
+
+    public boolean isInactive() {
+        return connection == null && !connectRequested;
+    }
+
+    /** True if the node failed or was silent, and has not responded since. */
+    public boolean isSuspected() {
+        return suspected;
+    }
+
+    /** True if the node has been suspected for so long that its streams should move too. */
+    public boolean isUnresponsive() {
+        return unresponsive;
+    }
+
+    /** Returns why the last connection ended, or null if a handshake has succeeded since. */
+    @Nullable
+    public Failure getLastFailure() {
+        return lastFailure;
+    }
+
+    /** Suspends the idle timeout until {@code timeNanos}. */
+    public void keepOpenUntil(long timeNanos) {
+        keepOpenUntilNanos = timeNanos;
+    }
+
+    public void retain() {
+        retained = true;
+    }
+
+    /** Returns true if requests can be sent. Otherwise connects, and the core later announces the result. */
+    public boolean ensureConnected(long nowNanos) {
+        if (isInactive()) {
+            connectRequested = true;
+            runtime.wakeAt(Math.max(reconnectNanos, nowNanos));
+        }
+        return ready;
+    }
+
+    /** Sends {@code message} under a new id. Requires {@link #isReady}. */
+    public void sendRequest(Request.Builder message, OpenRequest request, long nowNanos) {
+        request.id = requests.add(request);
+        request.sentNanos = nowNanos;
+        Request built = message.setId(request.id).build();
+        if (featureLevel < FeatureLevel.CURRENT && FeatureGate.getRequiredLevel(built) > featureLevel) {
+            refuseAsUnsupported(request);
+            return;
+        }
+        if (!scheduler.hasRequestsInFlight()) {
+            waitingSinceNanos = nowNanos;
+        }
+        if (request.kind != OpenRequest.Kind.LONG_RUNNING) {
+            request.weight = scheduler.recordSend(built.getSerializedSize());
+        }
+        if (probeStartNanos == NEVER) {
+            runtime.wakeAt(getNextPingNanos(nowNanos));
+        }
+        sendMessage(built);
+    }
+
+    /** A node of an earlier release would ignore the fields that it does not know. */
+    private void refuseAsUnsupported(OpenRequest request) {
+        Response refusal = Response.newBuilder()
+                .setId(request.id)
+                .setFailure(Failures.create(
+                        FailureCode.UNSUPPORTED,
+                        "node " + address + " has feature_level=" + featureLevel
+                                + ", and must be upgraded for this request"))
+                .build();
+        runtime.getLoop().execute(() -> dispatchResponse(refusal, 0, runtime.getNowNanos()));
+    }
+
+    /** Sends a request whose response, if any, belongs to an existing id. Does nothing without a connection. */
+    public void sendMessage(Request request) {
+        if (ready && connection != null) {
+            connection.send(request);
+        }
+    }
+
+    /** Forgets a request whose response may never come. Any other stays open, as it still occupies the network and the node. */
+    public void releaseRequest(OpenRequest request) {
+        if (request.equals(requests.get(request.id))) {
+            requests.remove(request.id);
+            scheduler.releaseWeight(request.weight);
+        }
+    }
+
+    /** Checks that the node responds, unless a check is running. */
+    public void sendPing(long nowNanos) {
+        if (ready && probeStartNanos == NEVER) {
+            probeStartNanos = nowNanos;
+            pingCount++;
+            sendRequest(
+                    Request.newBuilder().setPing(Empty.getDefaultInstance()),
+                    OpenRequest.create(OpenRequest.Kind.PROMPT, (response, receivedNanos) -> {}),
+                    nowNanos);
+            runtime.wakeAt(nowNanos + roundTrips.getTimeoutNanos(nowNanos));
+        }
+    }
+
+    public void onTimer(long nowNanos) {
+        if (connection == null) {
+            if (connectRequested && isDue(reconnectNanos, nowNanos)) {
+                connect(nowNanos);
+            }
+        } else if (probeStartNanos != NEVER) {
+            checkProbe(nowNanos);
+        } else if (requests.size() > 0) {
+            if (isDue(getNextPingNanos(nowNanos), nowNanos)) {
+                sendPing(nowNanos);
+            }
+        } else if (!retained && isDue(Math.max(keepOpenUntilNanos, lastFrameNanos + IDLE_TIMEOUT_NANOS), nowNanos)) {
+            disconnect();
+        }
+        scheduler.resumeSenders(nowNanos);
+    }
+
+    private long getNextPingNanos(long nowNanos) {
+        if (!scheduler.hasRequestsInFlight()) {
+            return waitingSinceNanos + MAX_PING_DELAY_NANOS;
+        }
+        return waitingSinceNanos
+                + new ExponentialBackoff(roundTrips.getTimeoutNanos(nowNanos), MAX_PING_DELAY_NANOS)
+                        .getDelay(pingCount);
+    }
+
+    private void checkProbe(long nowNanos) {
+        long timeoutNanos = ready ? roundTrips.getTimeoutNanos(nowNanos) : UNRESPONSIVE_NANOS;
+        long suspicionNanos = probeStartNanos + timeoutNanos;
+        if (isDue(suspicionNanos + getFailureTimeoutNanos(), nowNanos)) {
+            timeoutCount += ready ? 1 : 0;
+            failUnavailable(ready ? "no response to ping" : "no response to the handshake");
+        } else if (isDue(suspicionNanos, nowNanos)) {
+            setSuspicion(true, isDue(suspicionNanos + UNRESPONSIVE_NANOS, nowNanos));
+        }
+    }
+
+    private long getFailureTimeoutNanos() {
+        if (ready) {
+            return FAILURE_TIMEOUT_NANOS.getDelay(timeoutCount);
+        }
+        return accepted ? HANDSHAKE_TIMEOUT_NANOS : FAILURE_TIMEOUT_NANOS.initialDelay() - UNRESPONSIVE_NANOS;
+    }
+
+    private void setSuspicion(boolean nowSuspected, boolean nowUnresponsive) {
+        if (suspected != nowSuspected || unresponsive != nowUnresponsive) {
+            suspected = nowSuspected;
+            unresponsive = nowUnresponsive;
+            pool.getListener().onSuspicionChanged();
+        }
+    }
+
+    void disconnect() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+        generation++;
+        accepted = false;
+        ready = false;
+        retained = false;
+        connectRequested = false;
+        probeStartNanos = NEVER;
+        pingCount = 0;
+        requests.clear();
+        scheduler.onDisconnected();
+    }
+
+    /** Returns true if {@code timeNanos} has been reached, and otherwise requests a wake-up for it. */
+    private boolean isDue(long timeNanos, long nowNanos) {
+        if (nowNanos < timeNanos) {
+            runtime.wakeAt(timeNanos);
+        }
+        return nowNanos >= timeNanos;
+    }
+
+    private void connect(long nowNanos) {
+        connectRequested = false;
+
+        int openedGeneration = generation;
+        String accessToken;
+        try {
+            accessToken =
+                    Objects.requireNonNull(runtime.getSettings().accessToken().get(), "accessToken returned null");
+            connection = pool.openConnection(address, new Transport.Listener() {
+                @Override
+                public void onFrame(ByteBuffer frame) {
+                    if (generation == openedGeneration) {
+                        receiveFrame(frame);
+                    }
+                }
+
+                @Override
+                public void onConnected() {
+                    accepted |= generation == openedGeneration;
+                }
+
+                @Override
+                public void onClosed(String reason) {
+                    if (generation == openedGeneration) {
+                        failUnavailable(reason);
+                    }
+                }
+
+                @Override
+                public void onAuthenticationFailed(String reason) {
+                    if (generation == openedGeneration) {
+                        fail(FailureCode.UNAUTHENTICATED, reason);
+                    }
+                }
+            });
+        } catch (RuntimeException e) {
+            failUnavailable(e.toString());
+            return;
+        }
+        connection.send(Hello.newBuilder()
+                .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                .setClusterId(pool.getClusterId())
+                .setAccessToken(accessToken)
+                .setFeatureLevel(FeatureLevel.CURRENT)
+                .build());
+        probeStartNanos = nowNanos;
+        runtime.wakeAt(nowNanos + UNRESPONSIVE_NANOS);
+    }
+
+    private void receiveFrame(ByteBuffer frame) {
+        long nowNanos = runtime.getNowNanos();
+        int frameBytes = frame.remaining();
+        lastFrameNanos = nowNanos;
+        try {
+            if (!ready) {
+                completeHandshake(HelloReply.parseFrom(frame), nowNanos);
+                return;
+            }
+            Response response = Response.parseFrom(frame);
+            failureCount = 0;
+            if (response.hasAddressChange()) {
+                pool.getListener().onAddressChanged(response.getAddressChange());
+            } else if (response.hasRouteChange()) {
+                pool.getListener().onRouteChanged(response.getRouteChange(), this);
+            } else {
+                dispatchResponse(response, frameBytes, nowNanos);
+            }
+        } catch (InvalidProtocolBufferException e) {
+            failUnavailable("malformed frame: " + e.getMessage());
+        }
+    }
+
+    /** Only a response shows that both directions work; a stream's later messages and a notice do not. */
+    private void dispatchResponse(Response response, int frameBytes, long nowNanos) {
+        OpenRequest request = requests.get(response.getId());
+        if (request == null) {
+            return;
+        }
+        boolean timed = request.weight > 0;
+        if (timed) {
+            recordResponse(request, response, frameBytes, nowNanos);
+        }
+        if (request.kind != OpenRequest.Kind.STREAM || response.hasFailure()) {
+            requests.remove(request.id);
+        }
+        boolean recovered = timed && suspected;
+        if (recovered) {
+            suspected = false;
+            unresponsive = false;
+        }
+        request.onResponse(response, nowNanos);
+        if (recovered) {
+            pool.getListener().onSuspicionChanged();
+        }
+        scheduler.resumeSenders(nowNanos);
+    }
+
+    private void recordResponse(OpenRequest request, Response response, int frameBytes, long nowNanos) {
+        long serverDelayNanos = Durations.fromUnsignedMillis(response.getServerDelayMillis());
+        long networkDelayNanos = roundTrips.recordSample(nowNanos - request.sentNanos, serverDelayNanos, nowNanos);
+        if (!response.hasPing() && !response.hasRoute()) {
+            scheduler.recordResponse(frameBytes, networkDelayNanos, request.sentNanos, nowNanos);
+        }
+        scheduler.releaseWeight(request.weight);
+        request.weight = 0;
+        waitingSinceNanos = nowNanos;
+        timeoutCount = 0;
+        if (!response.hasPing() || !scheduler.hasRequestsInFlight()) {
+            pingCount = 0;
+        }
+        if (probeStartNanos != NEVER) {
+            probeStartNanos = NEVER;
+            runtime.wakeAt(getNextPingNanos(nowNanos));
+        }
+    }
+
+    private void completeHandshake(HelloReply reply, long nowNanos) {
+        if (reply.hasFailure()) {
+            fail(reply.getFailure().getCode(), reply.getFailure().getMessage());
+        } else if (reply.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
+            fail(
+                    FailureCode.HANDSHAKE_MISMATCH,
+                    "protocol version is " + reply.getProtocolVersion() + ", expected " + Limits.PROTOCOL_VERSION);
+        } else if (!pool.acceptClusterId(reply.getClusterId())) {
+            fail(
+                    FailureCode.HANDSHAKE_MISMATCH,
+                    String.format("cluster id is %016x, expected %016x", reply.getClusterId(), pool.getClusterId()));
+        } else {
+            // A handshake takes at least two round trips.
+            roundTrips.recordSample((nowNanos - probeStartNanos) / 2, 0, nowNanos);
+            featureLevel = FeatureLevel.negotiate(reply.getFeatureLevel());
+            probeStartNanos = NEVER;
+            suspected = false;
+            unresponsive = false;
+            ready = true;
+            runtime.getMonitor().incrementCount(ClientCounter.CONNECTIONS);
+            lastFailure = null;
+            pool.getListener().onConnectionChanged(this);
+        }
+    }
+
+    private void failUnavailable(String reason) {
+        fail(FailureCode.UNAVAILABLE, reason);
+    }
+
+    private void fail(FailureCode code, String reason) {
+
+        runtime.getMonitor().incrementCount(ClientCounter.CONNECTION_FAILURES);
+        LOG.debug("connection to {} failed: {}", address, reason);
+
+        // A node that has closed an unused connection may be back long before the next frame would clear the suspicion.
+        suspected |= retained || !ready || requests.size() > 0;
+        disconnect();
+        lastFailure = Failures.create(code, "node " + address + ": " + reason);
+        reconnectNanos =
+                runtime.getNowNanos() + RECONNECT_DELAY_NANOS.getJitteredDelay(failureCount++, runtime.getRandom());
+        pool.getListener().onConnectionChanged(this);
+    }
+}

@@ -1,0 +1,60 @@
+package io.viewstamp.client.core.routing;
+
+import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
+
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+
+/** An administrative request. Every attempt carries the same tokens, so that a repetition has no second effect. */
+public final class AdminCall extends AnyNodeCall {
+    private final AdminRequest.Builder request;
+
+    public AdminCall(AnyNodeCalls calls, AdminRequest request, long deadlineNanos, Completion completion) {
+        super(calls, deadlineNanos, true, completion);
+        this.request = request.toBuilder();
+        if (request.getRequestToken() == 0) {
+            this.request.setRequestToken(runtime.getRandom().nextLong(1, Long.MAX_VALUE));
+        }
+        if (request.hasInit() && request.getInit().getClusterId() == 0) {
+            this.request.getInitBuilder().setClusterId(runtime.getRandom().nextLong(1, Long.MAX_VALUE));
+        }
+        if (request.hasInit() && request.getInit().getEndpointsCount() == 0) {
+            this.request.getInitBuilder().addAllEndpoints(runtime.getSettings().endpoints());
+        }
+        if (request.hasCreateNamespace() && request.getCreateNamespace().getRequestToken() == 0) {
+            this.request
+                    .getCreateNamespaceBuilder()
+                    .setRequestToken(runtime.getRandom().nextLong(1, Long.MAX_VALUE));
+        }
+    }
+
+    @Override
+    Request.Builder createRequest(long nowNanos) {
+        // The node times out first, so that its answer, which names the cause, arrives before the deadline.
+        long remainingMillis = (deadlineNanos - nowNanos) / MILLISECOND_NANOS;
+        long timeoutMillis = remainingMillis - Math.min(remainingMillis / 10, 500);
+        request.setTimeoutMillis((int) Math.max(1, Math.min(timeoutMillis, Integer.MAX_VALUE)));
+        return Request.newBuilder().setAdmin(request.build());
+    }
+
+    @Override
+    boolean isAnsweredImmediately() {
+        return request.getStatus().getLocalOnly();
+    }
+
+    @Override
+    boolean changesState() {
+        return !request.hasStatus() && !request.hasListNamespaces();
+    }
+
+    @Override
+    void handleResponse(Response response, long nowNanos) {
+        if (response.hasFailure()) {
+            fail(response.getFailure());
+        } else {
+            succeed(response);
+        }
+    }
+}

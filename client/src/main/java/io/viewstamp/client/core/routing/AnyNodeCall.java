@@ -1,0 +1,191 @@
+package io.viewstamp.client.core.routing;
+
+import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.runtime.Durations.NEVER;
+import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
+
+import io.viewstamp.client.core.connection.NodeConnection;
+import io.viewstamp.client.core.connection.OpenRequest;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.timing.ExponentialBackoff;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request that any node can answer. Tries one node at a time until it has a result or its deadline passes. */
+abstract class AnyNodeCall {
+    private static final ExponentialBackoff ATTEMPT_TIMEOUT_NANOS =
+            new ExponentialBackoff(200 * MILLISECOND_NANOS, 4 * SECOND_NANOS);
+    private static final ExponentialBackoff RETRY_DELAY_NANOS =
+            new ExponentialBackoff(20 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
+
+    final ClientRuntime runtime;
+    final long deadlineNanos;
+    private final AnyNodeCalls calls;
+    private final boolean connectedFirst;
+    private final Completion completion;
+    private List<String> addresses = List.of();
+    private int attemptCount;
+    private int timeoutCount;
+
+    /** Consecutive nodes that refused the handshake. */
+    private int refusalCount;
+
+    private @Nullable NodeConnection connection;
+    private @Nullable OpenRequest attempt;
+    private long nextAttemptNanos;
+    private boolean outcomeUnknown;
+    private boolean finished;
+    private @Nullable String lastErrorMessage;
+
+    AnyNodeCall(AnyNodeCalls calls, long deadlineNanos, boolean connectedFirst, Completion completion) {
+        this.calls = calls;
+        this.runtime = calls.runtime;
+        this.deadlineNanos = deadlineNanos;
+        this.connectedFirst = connectedFirst;
+        this.completion = completion;
+    }
+
+    abstract Request.Builder createRequest(long nowNanos);
+
+    /** True if a healthy node answers at once, so that silence is a reason to ask another node. */
+    abstract boolean isAnsweredImmediately();
+
+    abstract boolean changesState();
+
+    /** Handles a response that is not a temporary failure: calls {@link #succeed}, {@link #fail} or {@link #retry}. */
+    abstract void handleResponse(Response response, long nowNanos);
+
+    /** Starts the call; sends nothing and completes nothing before the next timer. */
+    public final void start() {
+        addresses = calls.listCandidateAddresses(connectedFirst);
+        calls.addCall(this);
+        runtime.wakeAt(0);
+    }
+
+    final void cancel() {
+        finished = true;
+        endAttempt();
+        calls.removeCall(this);
+    }
+
+    final void succeed(Response response) {
+        cancel();
+        completion.onSuccess(response);
+    }
+
+    final void fail(Failure failure) {
+        if (!finished) {
+            cancel();
+            completion.onFailure(outcomeUnknown ? Failures.toOutcomeUnknown(failure) : failure);
+        }
+    }
+
+    /** Continues with the next node after {@code delayNanos}, and backs off each time that all have been tried. */
+    final void retry(String problem, long delayNanos, long nowNanos) {
+        endAttempt();
+        lastErrorMessage = problem;
+        nextAttemptNanos = nowNanos + delayNanos;
+        if (attemptCount % addresses.size() == 0) {
+            nextAttemptNanos +=
+                    RETRY_DELAY_NANOS.getJitteredDelay(attemptCount / addresses.size() - 1, runtime.getRandom());
+        }
+        runtime.wakeAt(nextAttemptNanos);
+    }
+
+    final String describeProblem() {
+        if (lastErrorMessage != null) {
+            return lastErrorMessage;
+        }
+        return "no response from " + (connection == null ? "any node" : "node " + connection.getAddress());
+    }
+
+    final void onTimer(long nowNanos) {
+        if (finished) {
+            return;
+        }
+        if (runtime.isClosed()) {
+            fail(Failures.CLIENT_CLOSED);
+            return;
+        }
+        if (nowNanos >= deadlineNanos) {
+            fail(Failures.create(FailureCode.UNAVAILABLE, "timeout elapsed: " + describeProblem()));
+            return;
+        }
+        if (nowNanos >= nextAttemptNanos) {
+            if (connection != null) {
+                timeoutCount++;
+            }
+            endAttempt();
+            connection = calls.connections.getConnection(addresses.get(attemptCount++ % addresses.size()));
+            nextAttemptNanos = nowNanos + ATTEMPT_TIMEOUT_NANOS.getJitteredDelay(timeoutCount, runtime.getRandom());
+            sendIfConnected(connection, nowNanos);
+        }
+        runtime.wakeAt(Math.min(nextAttemptNanos, deadlineNanos));
+    }
+
+    final void onConnectionChanged(NodeConnection changed) {
+        if (changed != connection) {
+            return;
+        }
+        Failure failure = changed.getLastFailure();
+        if (failure == null) {
+            sendIfConnected(changed, runtime.getNowNanos());
+            return;
+        }
+        refusalCount = isTemporary(failure.getCode()) ? 0 : refusalCount + 1;
+        if (refusalCount >= addresses.size()) {
+            fail(failure);
+        } else {
+            retry(failure.getMessage(), 0, runtime.getNowNanos());
+        }
+    }
+
+    private void onResponse(Response response, long nowNanos) {
+        attempt = null;
+        refusalCount = 0;
+        Failure failure = response.getFailure();
+        if (isTemporary(failure.getCode())) {
+            outcomeUnknown |= changesState() && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+            long delayNanos = Durations.fromUnsignedMillis(failure.getRetryDelayMillis());
+            retry(failure.getMessage(), Math.max(delayNanos, RETRY_DELAY_NANOS.initialDelay()), nowNanos);
+        } else {
+            handleResponse(response, nowNanos);
+        }
+    }
+
+    private static boolean isTemporary(FailureCode code) {
+        return switch (code) {
+            case UNAVAILABLE, OVERLOADED, NOT_PRIMARY, OUTCOME_UNKNOWN -> true;
+            default -> false;
+        };
+    }
+
+    private void sendIfConnected(NodeConnection target, long nowNanos) {
+        if (target.ensureConnected(nowNanos)) {
+            attempt = OpenRequest.create(
+                    isAnsweredImmediately() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING,
+                    this::onResponse);
+            target.sendRequest(createRequest(nowNanos), attempt, nowNanos);
+            if (!isAnsweredImmediately()) {
+                nextAttemptNanos = NEVER;
+            }
+        }
+    }
+
+    private void endAttempt() {
+        if (connection != null && attempt != null) {
+            connection.releaseRequest(attempt);
+            connection.sendPing(runtime.getNowNanos());
+            outcomeUnknown |= changesState();
+        }
+        connection = null;
+        attempt = null;
+    }
+}

@@ -1,0 +1,91 @@
+package io.viewstamp.client.core.routing;
+
+import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
+
+import io.viewstamp.client.core.connection.NodeConnection;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.timing.ExponentialBackoff;
+
+/** What one namespace knows about one member of its group. */
+public final class Member {
+    private static final ExponentialBackoff RETRY_DELAY_NANOS =
+            new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
+    private static final long REFUSAL_PERIOD_NANOS = 5 * SECOND_NANOS;
+
+    public final NodeConnection connection;
+
+    /** The calls whose latest attempt waits for this member. */
+    private int callCount;
+
+    private long waitingSinceNanos;
+    private long lateUntilNanos;
+    private long retryNanos;
+    private long refusingUntilNanos;
+    private int refusalCount;
+
+    Member(NodeConnection connection) {
+        this.connection = connection;
+    }
+
+    public void addCall(long nowNanos) {
+        if (callCount++ == 0) {
+            waitingSinceNanos = nowNanos;
+        }
+    }
+
+    public void removeCall() {
+        callCount--;
+    }
+
+    boolean hasCalls() {
+        return callCount > 0;
+    }
+
+    long getWaitingSinceNanos() {
+        return waitingSinceNanos;
+    }
+
+    /** True if its calls should also be sent to another member. */
+    public boolean isLate(long nowNanos) {
+        return connection.isSuspected() || nowNanos < lateUntilNanos;
+    }
+
+    /** Ends earlier if the member responds. */
+    void markLateUntil(long timeNanos) {
+        lateUntilNanos = timeNanos;
+        waitingSinceNanos = timeNanos;
+    }
+
+    boolean isRefusing(long nowNanos) {
+        return nowNanos < refusingUntilNanos;
+    }
+
+    /** Returns the time before which the member gets no further attempt. */
+    long getRetryNanos() {
+        return Math.max(retryNanos, lateUntilNanos);
+    }
+
+    public void recordResponse(long nowNanos) {
+        waitingSinceNanos = nowNanos;
+        lateUntilNanos = 0;
+    }
+
+    /** All refusals during one delay count as one. */
+    public void recordRefusal(ClientRuntime runtime, Failure failure, long nowNanos) {
+        refusingUntilNanos = nowNanos + REFUSAL_PERIOD_NANOS;
+        if (nowNanos >= retryNanos) {
+            retryNanos = nowNanos
+                    + Durations.fromUnsignedMillis(failure.getRetryDelayMillis())
+                    + RETRY_DELAY_NANOS.getJitteredDelay(refusalCount++, runtime.getRandom());
+        }
+    }
+
+    void clearRefusals() {
+        refusingUntilNanos = 0;
+        retryNanos = 0;
+        refusalCount = 0;
+    }
+}

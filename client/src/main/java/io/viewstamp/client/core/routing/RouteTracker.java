@@ -1,0 +1,282 @@
+package io.viewstamp.client.core.routing;
+
+import static io.viewstamp.client.core.runtime.Durations.MILLISECOND_NANOS;
+import static io.viewstamp.client.core.runtime.Durations.NEVER;
+import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
+
+import io.viewstamp.client.core.connection.NodeConnection;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.RouteMember;
+import io.viewstamp.timing.ExponentialBackoff;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The latest known route of one namespace. Routes come from look-ups, from refusals and from the notices of members. */
+public final class RouteTracker {
+    private static final ExponentialBackoff RESOLVE_DELAY_NANOS =
+            new ExponentialBackoff(500 * MILLISECOND_NANOS, 2 * SECOND_NANOS);
+
+    /** The calls of the namespace. */
+    public interface Listener {
+        /** Detaches all calls from the current group. Returns a task to run once the route has changed. */
+        Runnable detachFromGroup();
+
+        /** The members, their order or their condition may have changed. */
+        void onMembersChanged();
+
+        /** No route is known, and none can be found. */
+        void onResolveFailed(Failure failure);
+    }
+
+    private final ClientRuntime runtime;
+    private final AnyNodeCalls anyNodeCalls;
+    private final String namespace;
+    private final MemberSelector selector;
+    private final Listener listener;
+    private final StandbyConnection standby;
+    private @Nullable Route route;
+    private @Nullable ResolveCall resolveCall;
+
+    /** Group ids increase, so no group with an id up to this one can have the namespace's name any more. */
+    private long retiredGroupId;
+
+    private int viewCount;
+    private long nextResolveNanos = NEVER;
+    private int resolveCount;
+    private @Nullable String lastErrorMessage;
+
+    public RouteTracker(
+            ClientRuntime runtime,
+            AnyNodeCalls anyNodeCalls,
+            String namespace,
+            MemberSelector selector,
+            Listener listener) {
+        this.runtime = runtime;
+        this.anyNodeCalls = anyNodeCalls;
+        this.namespace = namespace;
+        this.selector = selector;
+        this.listener = listener;
+        this.standby = new StandbyConnection(
+                runtime,
+                (response, nowNanos) -> offerRoute(
+                        response.hasFailure() ? response.getFailure().getRoute() : response.getRoute(), null));
+    }
+
+    public long getGroupId() {
+        return route == null ? 0 : route.getGroupId();
+    }
+
+    /** Returns a number that increases with each later view. */
+    public int getViewCount() {
+        return viewCount;
+    }
+
+    public void setLastErrorMessage(String message) {
+        lastErrorMessage = message;
+    }
+
+    public String describeProblem() {
+        if (route == null && resolveCall != null) {
+            return resolveCall.describeProblem();
+        }
+        Member primary = selector.getPrimary();
+        Failure failure = primary == null ? null : primary.connection.getLastFailure();
+        if (failure != null) {
+            return failure.getMessage();
+        }
+        if (lastErrorMessage != null) {
+            return lastErrorMessage;
+        }
+        return primary == null ? "no primary is known" : "no response from node " + primary.connection.getAddress();
+    }
+
+    /** Returns the member for the next attempts. Asks any node for the route at first use, and while no member works. */
+    @Nullable
+    public Member acquireMember(long nowNanos) {
+        if (route == null) {
+            startResolve();
+            return null;
+        }
+        if (!selector.hasHealthyMember(nowNanos)) {
+            if (nowNanos >= nextResolveNanos) {
+                startResolve();
+                nextResolveNanos = NEVER;
+            }
+            if (nextResolveNanos == NEVER) {
+                nextResolveNanos = nowNanos + RESOLVE_DELAY_NANOS.getJitteredDelay(resolveCount++, runtime.getRandom());
+            }
+            runtime.wakeAt(nextResolveNanos);
+        }
+        return selector.selectMember(nowNanos);
+    }
+
+    /** Notes a response that only a serving member gives. */
+    public void recordServing(Member member, long nowNanos) {
+        selector.recordServing(member);
+        nextResolveNanos = NEVER;
+        resolveCount = 0;
+        lastErrorMessage = null;
+        cancelResolve();
+        standby.checkIfDue(selector.getMembers(), getGroupId(), nowNanos);
+    }
+
+    public void onConnectionChanged(NodeConnection connection, long nowNanos) {
+        standby.onConnectionChanged(connection, getGroupId(), nowNanos);
+        Member primary = selector.getPrimary();
+        if (primary != null && primary.connection == connection) {
+            selector.delayPrimaryDial(nowNanos);
+            if (connection.isReady()) {
+                connection.retain();
+            }
+        }
+    }
+
+    /** Adopts {@code offered} if it is newer than the known route. {@code sender} is null unless a member has sent it. */
+    public void offerRoute(Route offered, @Nullable NodeConnection sender) {
+        if (offered.getGroupId() <= retiredGroupId
+                || offered.getGroupId() < getGroupId()
+                || !(offered.getNamespace().equals(namespace) || offered.getGroupId() == getGroupId())) {
+            return;
+        }
+        long nowNanos = runtime.getNowNanos();
+        if (route != null && offered.getGroupId() > route.getGroupId()) {
+            retireGroup();
+            offerRoute(offered, sender);
+        } else if (route == null || compareViews(offered, route) > 0) {
+            adoptView(offered, sender, nowNanos);
+        } else if (compareViews(offered, route) == 0 && !isPrimaryConnected()) {
+            // Addresses change without a new view. Members may disagree about them, so one that works is kept.
+            installRoute(
+                    offered.getPrimary().isEmpty()
+                            ? offered.toBuilder().setPrimary(route.getPrimary()).build()
+                            : offered);
+            listener.onMembersChanged();
+        }
+    }
+
+    private boolean isPrimaryConnected() {
+        Member primary = selector.getPrimary();
+        return route != null
+                && primary != null
+                && primary.connection.isReady()
+                && !primary.connection.isSuspected()
+                && primary.connection.getAddress().equals(findAddress(route, route.getPrimary()))
+                && !primary.isRefusing(runtime.getNowNanos());
+    }
+
+    private static int compareViews(Route first, Route second) {
+        return first.getEpoch() != second.getEpoch()
+                ? Long.compare(first.getEpoch(), second.getEpoch())
+                : Long.compare(first.getView(), second.getView());
+    }
+
+    private void adoptView(Route newRoute, @Nullable NodeConnection sender, long nowNanos) {
+        Member formerPrimary = selector.getPrimary();
+        installRoute(newRoute);
+        viewCount++;
+        selector.onViewChanged(nowNanos);
+        standby.restart(nowNanos);
+        cancelResolve();
+        if (formerPrimary != null && formerPrimary != selector.getPrimary() && formerPrimary.connection != sender) {
+            // It may have failed with this client's calls or streams.
+            formerPrimary.connection.sendPing(nowNanos);
+            if (formerPrimary.hasCalls() && !formerPrimary.isLate(nowNanos)) {
+                formerPrimary.markLateUntil(nowNanos + SECOND_NANOS);
+            }
+        }
+        listener.onMembersChanged();
+    }
+
+    public void updateAddress(RouteMember moved) {
+        if (route != null) {
+            installRoute(route.toBuilder()
+                    .clearMembers()
+                    .addAllMembers(route.getMembersList().stream()
+                            .map(member -> member.getNode().equals(moved.getNode()) ? moved : member)
+                            .toList())
+                    .build());
+            listener.onMembersChanged();
+        }
+    }
+
+    /** Releases the connections of an idle namespace, or takes them again. */
+    public void setAttached(boolean attached) {
+        standby.restart(runtime.getNowNanos());
+        cancelResolve();
+        if (attached && route != null) {
+            installRoute(route);
+        } else {
+            selector.setAddresses(List.of());
+        }
+    }
+
+    /** Forgets the current group, which is sealed, deleted or replaced. */
+    public void retireGroup() {
+        Runnable failDetachedCalls = listener.detachFromGroup();
+        retiredGroupId = getGroupId();
+        route = null;
+        setAttached(false);
+        failDetachedCalls.run();
+    }
+
+    private void installRoute(Route newRoute) {
+        Route.Builder merged = newRoute.toBuilder();
+        for (RouteMember.Builder member : merged.getMembersBuilderList()) {
+            if (member.getAddress().isEmpty() && route != null) {
+                member.setAddress(findAddress(route, member.getNode()));
+            }
+        }
+        route = merged.build();
+        List<String> addresses = new ArrayList<>();
+        route.getMembersList().stream()
+                .map(RouteMember::getAddress)
+                .filter(address -> !address.isEmpty())
+                .forEach(addresses::add);
+        Collections.rotate(addresses, -Math.max(0, addresses.indexOf(findAddress(route, route.getPrimary()))));
+        selector.setAddresses(addresses);
+    }
+
+    private static String findAddress(Route route, String node) {
+        return route.getMembersList().stream()
+                .filter(member -> member.getNode().equals(node))
+                .map(RouteMember::getAddress)
+                .findFirst()
+                .orElse("");
+    }
+
+    private void startResolve() {
+        if (resolveCall != null) {
+            return;
+        }
+        Completion completion = Completion.of(
+                response -> {
+                    resolveCall = null;
+                    offerRoute(response.getRoute(), null);
+                    listener.onMembersChanged();
+                },
+                failure -> {
+                    resolveCall = null;
+                    lastErrorMessage = failure.getMessage();
+                    if (route == null && failure.getCode() != FailureCode.UNAVAILABLE) {
+                        listener.onResolveFailed(failure);
+                    }
+                    listener.onMembersChanged();
+                });
+        // With a route, the connected nodes are the members that do not work.
+        resolveCall = new ResolveCall(anyNodeCalls, namespace, retiredGroupId, route == null, completion);
+        resolveCall.start();
+    }
+
+    private void cancelResolve() {
+        if (resolveCall != null) {
+            resolveCall.cancel();
+            resolveCall = null;
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.viewstamp.client.core.routing;
+
+import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
+
+import io.viewstamp.client.core.connection.NodeConnection;
+import io.viewstamp.client.core.connection.OpenRequest;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.Request;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a namespace in use connected to a second member, which reports new views and takes the calls of a failed primary.
+ * Without it, all clients of that primary would connect during the failover. See journal/failover.md.
+ */
+final class StandbyConnection {
+    /** Spares short-lived clients the connection, and keeps it out of the failover that has just changed the route. */
+    private static final long MIN_DELAY_NANOS = 5 * SECOND_NANOS;
+
+    private static final long MAX_DELAY_NANOS = 20 * SECOND_NANOS;
+
+    /** A firewall may drop an idle connection silently. */
+    private static final long CHECK_INTERVAL_NANOS = 45 * SECOND_NANOS;
+
+    private final ClientRuntime runtime;
+    private final OpenRequest.Receiver routeReceiver;
+    private @Nullable NodeConnection connection;
+    private boolean checkPending;
+    private long nextCheckNanos;
+
+    StandbyConnection(ClientRuntime runtime, OpenRequest.Receiver routeReceiver) {
+        this.runtime = runtime;
+        this.routeReceiver = routeReceiver;
+    }
+
+    void restart(long nowNanos) {
+        connection = null;
+        nextCheckNanos = nowNanos + runtime.getRandom().nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+    }
+
+    /** {@code members} starts with the primary. */
+    void checkIfDue(List<Member> members, long groupId, long nowNanos) {
+        if (nowNanos < nextCheckNanos
+                || members.size() < 2
+                || !runtime.getSettings().standbyConnections()) {
+            return;
+        }
+        nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        connection = members.stream()
+                .skip(1)
+                .map(member -> member.connection)
+                .min(Comparator.comparing(NodeConnection::isSuspected))
+                .orElseThrow();
+        connection.keepOpenUntil(nowNanos + 2 * CHECK_INTERVAL_NANOS);
+        checkPending = true;
+        if (connection.ensureConnected(nowNanos)) {
+            onConnectionChanged(connection, groupId, nowNanos);
+        }
+    }
+
+    void onConnectionChanged(NodeConnection changed, long groupId, long nowNanos) {
+        if (changed != connection) {
+            return;
+        }
+        if (!changed.isReady()) {
+            restart(nowNanos);
+        } else if (checkPending) {
+            checkPending = false;
+            changed.sendRequest(
+                    Request.newBuilder().setGroupId(groupId).setLocatePrimary(Empty.getDefaultInstance()),
+                    OpenRequest.create(OpenRequest.Kind.PROMPT, routeReceiver),
+                    nowNanos);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.viewstamp.client.core.runtime;
+
+import io.viewstamp.client.spi.ClientLoop;
+import java.util.random.RandomGenerator;
+
+/** The settings, the clock, the random source and the single timer of one client. */
+public final class ClientRuntime {
+    private final ClientSettings settings;
+    private final ClientLoop loop;
+    private final RandomGenerator random;
+    private final long originNanos;
+    private final Alarm alarm;
+    private final ClientMonitor monitor = new ClientMonitor();
+    private boolean closed;
+
+    public ClientRuntime(ClientSettings settings, ClientLoop loop, RandomGenerator random, Runnable timerTask) {
+        this.settings = settings;
+        this.loop = loop;
+        this.random = random;
+        this.originNanos = loop.nanoTime();
+        this.alarm = new Alarm(this, timerTask);
+    }
+
+    public ClientSettings getSettings() {
+        return settings;
+    }
+
+    public ClientMonitor getMonitor() {
+        return monitor;
+    }
+
+    public ClientLoop getLoop() {
+        return loop;
+    }
+
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    /** Callable from any thread. */
+    public long getNowNanos() {
+        return loop.nanoTime() - originNanos;
+    }
+
+    /** Converts a time of the core to the scale of {@link ClientLoop#nanoTime}. Callable from any thread. */
+    public long toLoopNanos(long timeNanos) {
+        return timeNanos + originNanos;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    public void wakeAt(long timeNanos) {
+        alarm.wakeAt(timeNanos);
+    }
+
+    /** Runs {@code failCalls} with {@link #isClosed} true, and then cancels the timer. */
+    public void close(Runnable failCalls) {
+        if (!closed) {
+            closed = true;
+            failCalls.run();
+            alarm.cancel();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.viewstamp.client.core.runtime;
+
+import com.google.protobuf.MessageLite;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the failures that originate in the client. */
+public final class Failures {
+    public static final Failure CLIENT_CLOSED = create(FailureCode.UNAVAILABLE, "the client is closed");
+
+    /** Reserves bytes for ids and numbers, whose size varies between attempts; all attempts must fit or none. */
+    private static final int MAX_BODY_BYTES = Limits.MAX_REQUEST_BYTES - 128;
+
+    private Failures() {}
+
+    public static Failure create(FailureCode code, String message) {
+        return Failure.newBuilder().setCode(code).setMessage(message).build();
+    }
+
+    /** Returns the failure to report for {@code failure} after an attempt that may have been applied. */
+    public static Failure toOutcomeUnknown(Failure failure) {
+        return create(FailureCode.OUTCOME_UNKNOWN, "the operation may have been applied: " + failure.getMessage());
+    }
+
+    /** Returns the failure for a message that a node would refuse to read, or null. */
+    public static @Nullable Failure checkRequestSize(MessageLite message) {
+        int sizeBytes = message.getSerializedSize();
+        return sizeBytes <= MAX_BODY_BYTES
+                ? null
+                : create(
+                        FailureCode.LIMIT_EXCEEDED,
+                        "request of " + sizeBytes + " bytes exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+    }
+}
