@@ -9,7 +9,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
-import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.api.NodeObserver;
 import java.util.List;
 import java.util.Locale;
 

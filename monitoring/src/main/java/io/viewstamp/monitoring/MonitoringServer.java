@@ -13,7 +13,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.server.Node;
-import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.api.NodeObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;

@@ -1,9 +1,9 @@
 package io.viewstamp.monitoring;
 
 import io.viewstamp.protocol.ClusterStatus;
-import io.viewstamp.server.ControlPlane;
 import io.viewstamp.server.Node;
-import io.viewstamp.server.NodeHealth;
+import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.NodeHealth;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

@@ -8,7 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
-import io.viewstamp.server.NodeHealth;
+import io.viewstamp.server.api.NodeHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

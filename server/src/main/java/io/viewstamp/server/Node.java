@@ -1,5 +1,9 @@
 package io.viewstamp.server;
 
+import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.api.NodeObserver;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.control.ClusterController;
 import io.viewstamp.server.hosting.Backoff;

@@ -2,6 +2,11 @@ package io.viewstamp.server;
 
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
+import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.DataPlane;
+import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.api.NodeObserver;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.frontend.ClientRates;

@@ -2,6 +2,7 @@ package io.viewstamp.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.netty.NettyRuntime;

@@ -1,6 +1,8 @@
 package io.viewstamp.server;
 
 import io.viewstamp.security.NodeSecurity;
+import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.budget.ResourceLimits;
 import java.nio.file.Path;
 import java.time.Duration;

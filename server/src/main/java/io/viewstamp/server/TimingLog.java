@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

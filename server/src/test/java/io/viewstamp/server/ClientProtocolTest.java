@@ -14,6 +14,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.RouteMember;
 import io.viewstamp.protocol.WatchRequest;
+import io.viewstamp.server.api.ControlPlane;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -2,6 +2,10 @@ package io.viewstamp.server;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.api.NodeObserver;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.server.netty.NettyRuntime;

@@ -1,6 +1,7 @@
 package io.viewstamp.testkit;
 
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
@@ -55,6 +56,15 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.viewstamp..")
                         .and(resideOutsideOfPackages(toPackagePatterns(allowedModules))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void serverPackagesFormNoCycle() {
+        slices().matching("io.viewstamp.(**)")
+                .that(describe("in the server", slice -> slice.getNamePart(1).startsWith("server")))
+                .should()
+                .beFreeOfCycles()
                 .check(CLASSES);
     }
 

@@ -4,27 +4,43 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.server.control.ControlProto.Call;
-import io.viewstamp.server.control.ControlProto.DeclareLost;
-import io.viewstamp.server.control.ControlProto.ProbeReply;
-import io.viewstamp.server.control.ControlProto.Reply;
-import io.viewstamp.server.control.ControlProto.TransferPrimary;
+import io.viewstamp.server.api.DataPlane;
+import io.viewstamp.server.control.catalog.CatalogAcceptor;
+import io.viewstamp.server.control.catalog.CatalogHost;
+import io.viewstamp.server.control.catalog.GroupStarter;
+import io.viewstamp.server.control.catalog.KeyExporter;
+import io.viewstamp.server.control.cluster.Arguments;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.server.control.rpc.ControlProto.DeclareLost;
+import io.viewstamp.server.control.rpc.ControlProto.ProbeReply;
+import io.viewstamp.server.control.rpc.ControlProto.Reply;
+import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.status.ClusterSurvey;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the calls of other nodes' control planes. */
 final class CallHandler {
     private final ControlContext context;
+    private final DataPlane dataPlane;
     private final CatalogAcceptor acceptor;
     private final GroupStarter starter;
     private final CatalogHost catalogHost;
     private final KeyExporter exporter;
 
-    CallHandler(ControlContext context, CatalogAcceptor acceptor, GroupStarter starter, CatalogHost catalogHost) {
+    CallHandler(
+            ControlContext context,
+            DataPlane dataPlane,
+            CatalogAcceptor acceptor,
+            GroupStarter starter,
+            CatalogHost catalogHost) {
         this.context = context;
+        this.dataPlane = dataPlane;
         this.acceptor = acceptor;
         this.starter = starter;
         this.catalogHost = catalogHost;
-        this.exporter = new KeyExporter(context);
+        this.exporter = new KeyExporter(context, dataPlane, dataPlane);
     }
 
     CompletableFuture<Reply.Builder> handle(Call call) {
@@ -33,24 +49,25 @@ final class CallHandler {
             case PROBE ->
                 completedFuture(reply.setProbe(ProbeReply.newBuilder()
                         .setNode(context.identity().name())
-                        .setProcessId(context.manager().getProcessId())
-                        .setClusterId(context.manager().getClusterId())));
+                        .setProcessId(context.directory().getProcessId())
+                        .setClusterId(context.directory().getClusterId())));
             case PREPARE_CATALOG -> acceptor.onPrepare(call.getPrepareCatalog()).thenApply(reply::setAccepted);
             case ACCEPT_CATALOG -> acceptor.onAccept(call.getAcceptCatalog()).thenApply(reply::setDone);
             case COMMIT_CATALOG -> acceptor.onCommit(call.getCommitCatalog()).thenApply(reply::setDone);
             case START_GROUP -> starter.onStartGroup(call.getStartGroup()).thenApply(reply::setDone);
             case GROUP_REQUEST -> {
                 CompletableFuture<Response> response = new CompletableFuture<>();
-                context.dataPlane().callLocalGroup(call.getGroupRequest(), response::complete);
+                dataPlane.callLocalGroup(call.getGroupRequest(), response::complete);
                 yield response.thenApply(reply::setGroupResponse);
             }
             case CATALOG_REQUEST -> catalogHost.handle(call.getCatalogRequest()).thenApply(reply::mergeFrom);
-            case SURVEY -> ClusterSurvey.answer(context, call.getSurvey()).thenApply(reply::setSurvey);
+            case SURVEY ->
+                ClusterSurvey.answer(context, dataPlane, call.getSurvey()).thenApply(reply::setSurvey);
             case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case TRANSFER_PRIMARY -> {
                 TransferPrimary transfer = call.getTransferPrimary();
-                context.dataPlane().transferPrimary(transfer.getGroupId(), transfer.getNode());
+                dataPlane.transferPrimary(transfer.getGroupId(), transfer.getNode());
                 yield Futures.completeEmpty().thenApply(reply::setDone);
             }
             case BODY_NOT_SET -> throw Arguments.reject("the call has no body that this release knows");
@@ -60,8 +77,8 @@ final class CallHandler {
     private CompletableFuture<Empty> declareLost(DeclareLost request) {
         return Futures.runAll(
                         request.getGroupsList(),
-                        group -> Futures.awaitCallback(done -> context.dataPlane()
-                                .declareLost(group.getGroupId(), group.getEpoch(), request.getNode(), done)))
+                        group -> Futures.awaitCallback(done ->
+                                dataPlane.declareLost(group.getGroupId(), group.getEpoch(), request.getNode(), done)))
                 .thenApply(_ -> Empty.getDefaultInstance());
     }
 }

@@ -11,13 +11,23 @@ import io.viewstamp.management.node.GossipManager;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.server.ControlPlane;
-import io.viewstamp.server.DataPlane;
-import io.viewstamp.server.DataPlane.HostedReplica;
-import io.viewstamp.server.NodeHealth;
-import io.viewstamp.server.NodeIdentity;
-import io.viewstamp.server.control.ControlProto.Call;
-import io.viewstamp.server.control.ControlProto.Reply;
+import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.DataPlane;
+import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.api.NodeHealth;
+import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.control.admin.RequestHandler;
+import io.viewstamp.server.control.catalog.CatalogAcceptor;
+import io.viewstamp.server.control.catalog.CatalogHost;
+import io.viewstamp.server.control.catalog.GroupStarter;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.Descriptors;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.server.control.rpc.ControlProto.Reply;
+import io.viewstamp.server.control.rpc.NodeRpc;
+import io.viewstamp.server.control.rpc.Scheduler;
+import io.viewstamp.server.control.status.HealthCheck;
+import io.viewstamp.server.control.status.StatusReporter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +60,12 @@ public final class ClusterController implements ControlPlane {
                 identity.replacementTimeout());
         this.rpc = new NodeRpc(identity.name(), dataPlane, scheduler, new MessageReceiver());
         this.manager = new GossipManager(settings, new ManagerEnvironment(), new ReplicaAdapter(dataPlane));
-        this.context = new ControlContext(identity, dataPlane, manager, scheduler, rpc);
-        GroupStarter starter = new GroupStarter(context);
-        this.acceptor = new CatalogAcceptor(context);
-        this.catalogHost = new CatalogHost(context, starter);
-        this.callHandler = new CallHandler(context, acceptor, starter, catalogHost);
-        this.requestHandler = new RequestHandler(context, acceptor, starter);
+        this.context = new ControlContext(identity, manager, scheduler, rpc);
+        GroupStarter starter = new GroupStarter(context, dataPlane);
+        this.acceptor = new CatalogAcceptor(context, dataPlane);
+        this.catalogHost = new CatalogHost(context, dataPlane, starter);
+        this.callHandler = new CallHandler(context, dataPlane, acceptor, starter, catalogHost);
+        this.requestHandler = new RequestHandler(context, manager, acceptor, starter);
     }
 
     @Override
@@ -100,7 +110,7 @@ public final class ClusterController implements ControlPlane {
 
     @Override
     public CompletableFuture<NodeHealth> checkHealth() {
-        return new HealthCheck(context).run();
+        return new HealthCheck(context, dataPlane).run();
     }
 
     @Override

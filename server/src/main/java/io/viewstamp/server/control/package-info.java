@@ -1,7 +1,7 @@
 /**
  * The control plane of a node: connects gossip and placement to the local replicas, keeps the catalog, and runs
  * administrative requests. Everything runs on the control event loop and reaches clocks, sockets and disks only
- * through {@link io.viewstamp.server.DataPlane}. The entry point is {@link
+ * through {@link io.viewstamp.server.api.DataPlane}. The entry point is {@link
  * io.viewstamp.server.control.ClusterController}.
  */
 @NullMarked

@@ -2,8 +2,8 @@ package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.server.NodeObserver;
 import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;

@@ -16,7 +16,7 @@ import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.replication.ReplicaStorage;
 import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.replication.ViewstampedReplica;
-import io.viewstamp.server.DataPlane.HostedReplica;
+import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.Caller;

@@ -1,8 +1,8 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.server.ControlPlane;
-import io.viewstamp.server.NodeObserver;
-import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.NodeObserver;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.transport.Transport;

@@ -3,7 +3,7 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
-import io.viewstamp.server.ControlPlane;
+import io.viewstamp.server.api.ControlPlane;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

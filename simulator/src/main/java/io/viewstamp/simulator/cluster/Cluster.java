@@ -4,8 +4,8 @@ import static io.viewstamp.simulator.runtime.Randomness.drawLogUniform;
 import static io.viewstamp.simulator.runtime.Randomness.drawPercent;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.server.NodeIdentity;
-import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNetwork;
 import io.viewstamp.statemachine.NamespaceOptions;

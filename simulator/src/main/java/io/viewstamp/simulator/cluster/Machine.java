@@ -2,8 +2,8 @@ package io.viewstamp.simulator.cluster;
 
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.server.Node;
-import io.viewstamp.server.NodeIdentity;
-import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.api.NodeIdentity;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;

@@ -6,7 +6,7 @@ import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
-import io.viewstamp.server.NodeObserver;
+import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.simulator.disk.InjectedIoException;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedProcess;

@@ -1,7 +1,7 @@
 package io.viewstamp.simulator.failures;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.statemachine.NamespaceOptions;

@@ -14,7 +14,7 @@ import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
 import io.viewstamp.replication.ProtocolEvent;
-import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;

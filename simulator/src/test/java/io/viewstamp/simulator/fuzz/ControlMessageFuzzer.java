@@ -6,7 +6,7 @@ import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
-import io.viewstamp.server.control.ControlProto.ControlMessage;
+import io.viewstamp.server.control.rpc.ControlProto.ControlMessage;
 import java.nio.ByteBuffer;
 
 /** Sends gossip, calls between control planes and garbage to a simulated node, as its peer n4. */

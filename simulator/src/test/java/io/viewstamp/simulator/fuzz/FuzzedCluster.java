@@ -3,7 +3,7 @@ package io.viewstamp.simulator.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.server.NodeOptions;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.simulator.control.ScriptedCluster;

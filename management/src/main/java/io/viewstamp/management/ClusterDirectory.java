@@ -1,0 +1,66 @@
+package io.viewstamp.management;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the {@link Manager} that lists the cluster's nodes and groups, and adds groups. */
+public interface ClusterDirectory {
+    /** Returns the cluster id, or 0 before the node has one. */
+    long getClusterId();
+
+    /** Accepts and spreads the first cluster id. Returns false if the node already has a different one. */
+    boolean initializeClusterId(long clusterId);
+
+    /** Returns the random, non-zero id of this run of the manager, which {@link Member#processId} spreads. */
+    long getProcessId();
+
+    /** Returns every known node, this one included, ordered by name. */
+    List<Member> getMembers();
+
+    @Nullable
+    Member findMember(String node);
+
+    /** Returns false if the failure detector or the gossip layer currently considers {@code node} failed. */
+    boolean isReachable(String node);
+
+    /**
+     * Chooses the members of a new group, its primary first. The choice counts as load on this node until a descriptor
+     * of {@code namespace} appears or some seconds pass, so balance is best if one node places all concurrent creations.
+     *
+     * @return fewer than {@code replicaCount} nodes if too few are alive and accept replicas
+     */
+    List<String> chooseMembers(String namespace, int replicaCount);
+
+    /**
+     * Publishes a committed configuration or a deletion; ignored unless it supersedes the known descriptor. Every named
+     * member without a replica then starts one in {@link StartMode#RECOVERY}, so epoch 0 must be published only after
+     * all initial members have started.
+     */
+    void publishDescriptor(GroupDescriptor descriptor);
+
+    /** Returns the latest known descriptor, which may be a deleted one. */
+    @Nullable
+    GroupDescriptor findDescriptor(long groupId);
+
+    /** Returns the descriptor with the highest group id among those of {@code namespace} that are not deleted. */
+    @Nullable
+    GroupDescriptor findDescriptor(String namespace);
+
+    /** Returns the descriptors that are not deleted, the catalog's included, ordered by group id. */
+    List<GroupDescriptor> getDescriptors();
+
+    /** Returns the best guess of the primary in the descriptor's epoch, or null if the group is unknown or deleted. */
+    @Nullable
+    PrimaryHint findPrimaryHint(long groupId);
+
+    /** Returns the group's size as last gossiped, which is coarse; 0 if unknown. */
+    long getStoredBytes(long groupId);
+
+    /** Returns the requests per second that the group's primary last announced, or 0. */
+    long getRequestRate(long groupId);
+
+    boolean isBalancerPaused();
+
+    /** Runs {@code action} once every record that the manager has stored so far is durable, possibly at once. */
+    void runWhenDurable(Runnable action);
+}

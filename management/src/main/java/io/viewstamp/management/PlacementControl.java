@@ -1,0 +1,30 @@
+package io.viewstamp.management;
+
+import java.util.List;
+
+/** The part of the {@link Manager} through which an operator directs placement. */
+public interface PlacementControl {
+    /**
+     * Chooses a list for {@link #setTargetMembers} that keeps as many current members as possible.
+     *
+     * @return a list of another size than {@code replicaCount} if the group is unknown or too few nodes accept replicas
+     */
+    List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel);
+
+    /** Stops or resumes balancing on all nodes. Repair, draining and explicit targets continue. */
+    void setBalancerPaused(boolean paused);
+
+    /** Sets what the operator intends for {@code node}. A removed node that rejoins with an empty disk is active. */
+    void setNodeIntent(String node, NodeIntent intent);
+
+    /**
+     * Moves the group to {@code members}, one step per epoch. The target is cleared when it is reached, or when one of
+     * its nodes has to be replaced; an empty list cancels it.
+     *
+     * @throws IllegalArgumentException unless {@code members} is empty or has 3 or 5 distinct nodes
+     */
+    void setTargetMembers(long groupId, List<String> members);
+
+    /** Returns the target that is in progress, or an empty list. */
+    List<String> getTargetMembers(long groupId);
+}

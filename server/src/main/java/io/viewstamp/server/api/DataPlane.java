@@ -1,0 +1,79 @@
+package io.viewstamp.server.api;
+
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.replication.ReplicaReport;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The node's connections, replicas and storage, as the {@link ControlPlane} uses them. Methods are called on the
+ * control event loop, and callbacks run there later, never from within the call. After a storage failure the node
+ * discards both planes and builds new ones from disk, so pending callbacks never run.
+ */
+public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports, LocalGroups {
+    /** Sets the id that handshakes check; until then it is 0, which matches any. */
+    void setClusterId(long clusterId);
+
+    /** Sets or changes the address of {@code node}. Connections open on first use and close when long unused. */
+    void setPeerAddress(String node, String address);
+
+    /** Publishes the failure detector's verdict to all replicas. A node is reachable until stated otherwise. */
+    void setReachable(String node, boolean reachable);
+
+    /** Tells all replicas which nodes are loading or slow, so that a view change prefers other members. */
+    void setImpairedNodes(Set<String> nodes);
+
+    /** Returns how long the WAL sync in progress has taken, or 0 if none is in progress. */
+    long getSyncStallNanos();
+
+    /** Returns the longest time for which any other event loop of this node has not run. */
+    long getLoopStallNanos();
+
+    /** Returns how late the timers of the slowest replica loop run at present. */
+    long getLoopDelayNanos();
+
+    /** Returns true if a replica on {@code node} has sent anything since the previous call. */
+    boolean pollReceived(String node);
+
+    /** Returns true if a local replica has begun to wait for {@code node} since the previous call. */
+    boolean pollAwaited(String node);
+
+    /** Returns {@link NodeOptions#featureLevel}. */
+    int getFeatureLevel();
+
+    /** Sets the level above which no local primary raises its group. */
+    void setClusterFeatureLevel(int level);
+
+    /** Sets the route for redirects; a local replica's later epoch or view overrides it. */
+    void setRoute(Route route);
+
+    /** Starts a learner, or converts a retiring or retired replica. Otherwise does nothing for a hosted group. */
+    void startLearner(long groupId, Configuration configuration);
+
+    /** Starts an empty replica in recovery mode, or passes {@code configuration} to the replica that exists. */
+    void startRecoveringReplica(long groupId, Configuration configuration);
+
+    /** Passes a committed configuration to the local replica, if there is one. */
+    void announceConfiguration(long groupId, Configuration configuration);
+
+    void requestReconfiguration(long groupId, long expectedEpoch, List<String> members);
+
+    void transferPrimary(long groupId, String node);
+
+    void declareLost(long groupId, long epoch, String node, Runnable onDurable);
+
+    /** A local replica and the counters of its namespace, which are empty while its state is {@code loading}.
+     *
+     * @param copyBytes the memory that a new replica needs for a copy of this one
+     * @param requestCount the requests that the replica has received, from clients or through backups
+     */
+    record HostedReplica(
+            long groupId,
+            ReplicaReport report,
+            boolean loading,
+            NamespaceInfo info,
+            long copyBytes,
+            long requestCount) {}
+}

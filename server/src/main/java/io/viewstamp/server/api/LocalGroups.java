@@ -1,0 +1,29 @@
+package io.viewstamp.server.api;
+
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.replication.Configuration;
+import io.viewstamp.statemachine.GroupService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the {@link DataPlane} that the catalog uses to create, call, copy and delete groups. */
+public interface LocalGroups {
+    /** Durably stores the control plane's record under {@code key}. */
+    void storeRecord(String key, byte[] value, Runnable onDurable);
+
+    /** Starts a member of a new group; does nothing if the node hosts the group. Calls back once it is durable. */
+    void startInitialReplica(long groupId, Configuration configuration, Runnable onDurable);
+
+    /** Handles a unary group request on this node with a node's rights. The callback runs exactly once. */
+    void callLocalGroup(Request request, Consumer<Response> callback);
+
+    /**
+     * Builds a private copy of the local replica's state, in any status, with its uncommitted commands applied: some of
+     * them may have been acknowledged. Passes null if the node runs no replica of the group.
+     */
+    void copyState(long groupId, Consumer<@Nullable GroupService> callback);
+
+    /** Stops the replica and deletes its data. From now on requests to the group fail with NAMESPACE_NOT_FOUND. */
+    void deleteGroup(long groupId);
+}

@@ -1,0 +1,28 @@
+package io.viewstamp.server.api;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a node presents itself to its cluster.
+ *
+ * @param etcdAddresses where clients reach the etcd API of this node, each as [NAMESPACE=]HOST:PORT
+ * @param httpAddress the HOST:PORT at which browsers reach its status page, or empty
+ * @param seeds HOST:PORT addresses, which may include this node's own
+ * @param replacementTimeout how long a member is dead before it is replaced
+ */
+public record NodeIdentity(
+        String name,
+        String advertisedAddress,
+        String zone,
+        List<String> etcdAddresses,
+        String httpAddress,
+        List<String> seeds,
+        Duration replacementTimeout) {
+
+    /** Describes a node without the etcd API and the HTTP listener. */
+    public NodeIdentity(
+            String name, String advertisedAddress, String zone, List<String> seeds, Duration replacementTimeout) {
+        this(name, advertisedAddress, zone, List.of(), "", seeds, replacementTimeout);
+    }
+}

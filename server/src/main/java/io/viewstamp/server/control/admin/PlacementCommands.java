@@ -1,0 +1,199 @@
+package io.viewstamp.server.control.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.PlacementControl;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.server.control.catalog.GroupStarter;
+import io.viewstamp.server.control.cluster.Arguments;
+import io.viewstamp.server.control.cluster.Capacities;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.Descriptors;
+import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
+import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.rpc.NodeRpc;
+import io.viewstamp.server.control.rpc.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Moves and resizes groups, and transfers their primaries. None of this needs the catalog. */
+final class PlacementCommands {
+    /** The end of a target can arrive by gossip before the epoch that reached it. */
+    private static final long TARGET_GRACE_MILLIS = 3_000;
+
+    private final ControlContext context;
+    private final PlacementControl placement;
+    private final GroupStarter starter;
+
+    PlacementCommands(ControlContext context, PlacementControl placement, GroupStarter starter) {
+        this.context = context;
+        this.placement = placement;
+        this.starter = starter;
+    }
+
+    CompletableFuture<Empty> resize(GroupDescriptor group, int replicaCount, long deadlineNanos) {
+        // Balancing may swap a member as soon as the size is reached.
+        return reconfigure(
+                group,
+                level -> chooseResizedMembers(group, replicaCount, level),
+                members -> members.size() == replicaCount,
+                deadlineNanos);
+    }
+
+    private List<String> chooseResizedMembers(GroupDescriptor group, int replicaCount, int featureLevel) {
+        List<String> target = placement.getTargetMembers(group.groupId());
+        if (target.size() != replicaCount) {
+            target = group.members().size() == replicaCount
+                    ? group.members()
+                    : placement.chooseResizedMembers(group.groupId(), replicaCount, featureLevel);
+        }
+        if (target.size() != replicaCount) {
+            OutdatedNodes.requireLevel(Capacities.listCandidates(context, group.members()), featureLevel);
+            Capacities.requireCandidates(
+                    context,
+                    group.members(),
+                    replicaCount - group.members().size(),
+                    context.directory().getStoredBytes(group.groupId()));
+            throw starter.explainNodeShortage(replicaCount);
+        }
+        return target;
+    }
+
+    CompletableFuture<Empty> move(GroupDescriptor group, List<String> nodes, long deadlineNanos) {
+        Arguments.checkMembers(context, nodes);
+        List<String> added =
+                nodes.stream().filter(node -> !group.members().contains(node)).toList();
+        added.forEach(this::checkReachable);
+        // A repeated request must not count the room that its own move has reserved.
+        if (!placement.getTargetMembers(group.groupId()).equals(nodes)) {
+            Capacities.requireRoom(
+                    added.stream().map(context::requireMember).toList(),
+                    context.directory().getStoredBytes(group.groupId()));
+        }
+        return reconfigure(
+                group,
+                level -> {
+                    OutdatedNodes.requireLevel(
+                            added.stream().map(context::requireMember).toList(), level);
+                    return nodes;
+                },
+                members -> members.size() == nodes.size() && members.containsAll(nodes),
+                deadlineNanos);
+    }
+
+    /** {@code targetSelector} receives the group's feature level. */
+    private CompletableFuture<Empty> reconfigure(
+            GroupDescriptor group,
+            IntFunction<List<String>> targetSelector,
+            Predicate<List<String>> isReached,
+            long deadlineNanos) {
+        long groupId = group.groupId();
+        Scheduler scheduler = context.scheduler();
+        return confirmServing(group, deadlineNanos).thenCompose(info -> {
+            List<String> target = targetSelector.apply(info.getFeatureLevel());
+            placement.setTargetMembers(groupId, target);
+            TargetProgress progress = new TargetProgress(groupId, target, isReached);
+            // The read is the paper's CheckEpoch: it succeeds only once a quorum of the new epoch is running.
+            CompletableFuture<String> confirmed = scheduler
+                    .retry(deadlineNanos, progress::checkReached)
+                    .thenCompose(moved -> new GroupClient(context, moved).confirmPrimary(deadlineNanos));
+            return Futures.explainFailure(
+                            confirmed,
+                            FailureCode.OUTCOME_UNKNOWN,
+                            "the move of " + Descriptors.getDisplayName(group) + " to " + target
+                                    + " continues in the background")
+                    .thenApply(_ -> Empty.getDefaultInstance());
+        });
+    }
+
+    private final class TargetProgress {
+        private final long groupId;
+        private final List<String> target;
+        private final Predicate<List<String>> isReached;
+        private long graceDeadlineNanos = context.scheduler().computeDeadline(TARGET_GRACE_MILLIS);
+
+        TargetProgress(long groupId, List<String> target, Predicate<List<String>> isReached) {
+            this.groupId = groupId;
+            this.target = target;
+            this.isReached = isReached;
+        }
+
+        CompletableFuture<GroupDescriptor> checkReached() {
+            GroupDescriptor group = context.requireGroup(groupId);
+            if (isReached.test(group.members())) {
+                return completedFuture(group);
+            }
+            String state = "epoch " + group.epoch() + " has the members " + group.members();
+            if (placement.getTargetMembers(groupId).equals(target)) {
+                graceDeadlineNanos = context.scheduler().computeDeadline(TARGET_GRACE_MILLIS);
+            } else if (context.scheduler().isExpired(graceDeadlineNanos)) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "the move to " + target + " was cancelled by a node failure or another request; " + state);
+            }
+            throw new ControlException(FailureCode.UNAVAILABLE, state);
+        }
+    }
+
+    CompletableFuture<Empty> transferPrimary(GroupDescriptor group, String node, long deadlineNanos) {
+        context.requireMember(node);
+        Call.Builder call = Call.newBuilder()
+                .setTransferPrimary(
+                        TransferPrimary.newBuilder().setGroupId(group.groupId()).setNode(node));
+        checkGroupMember(group.groupId(), node);
+        checkReachable(node);
+        Supplier<CompletableFuture<Empty>> attempt = () -> new GroupClient(context, group)
+                .confirmPrimary(deadlineNanos)
+                .thenCompose(primary -> {
+                    if (primary.equals(node)) {
+                        return Futures.completeEmpty();
+                    }
+                    checkGroupMember(group.groupId(), node);
+                    return context.rpc()
+                            .call(primary, call, NodeRpc.QUERY_TIMEOUT_MILLIS)
+                            .thenApply(_ -> {
+                                throw new ControlException(
+                                        FailureCode.UNAVAILABLE,
+                                        primary + " is primary, and waits for " + node + " to catch up");
+                            });
+                });
+        return confirmServing(group, deadlineNanos)
+                .thenCompose(_ -> Futures.explainFailure(
+                        context.scheduler().retry(deadlineNanos, attempt),
+                        FailureCode.OUTCOME_UNKNOWN,
+                        "the transfer has not finished"));
+    }
+
+    private CompletableFuture<NamespaceInfo> confirmServing(GroupDescriptor group, long deadlineNanos) {
+        return Futures.explainFailure(
+                new GroupClient(context, group).readInfo(deadlineNanos),
+                FailureCode.UNAVAILABLE,
+                "namespace " + Descriptors.getDisplayName(group) + " is not serving");
+    }
+
+    private void checkGroupMember(long groupId, String node) {
+        GroupDescriptor group = context.requireGroup(groupId);
+        if (!group.members().contains(node)) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "node " + node + " is not among the members " + group.members() + " of namespace "
+                            + Descriptors.getDisplayName(group));
+        }
+    }
+
+    private void checkReachable(String node) {
+        if (!context.directory().isReachable(node)) {
+            throw new ControlException(FailureCode.FAILED_PRECONDITION, "node " + node + " is unreachable");
+        }
+    }
+}

@@ -1,0 +1,308 @@
+package io.viewstamp.server.control.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.server.api.LocalGroups;
+import io.viewstamp.server.control.catalog.CatalogStore.Entry;
+import io.viewstamp.server.control.cluster.Arguments;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.Descriptors;
+import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.CatalogRequest;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
+import io.viewstamp.server.control.rpc.ControlProto.Reply;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.rpc.Scheduler;
+import io.viewstamp.server.control.status.StatusReporter;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs catalog requests during one view in which this node is the catalog's primary. It begins by finishing or aborting
+ * the workflows that earlier primaries left behind.
+ */
+final class CatalogPrimary {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogPrimary.class);
+
+    private static final int MAX_RUNNING_REQUESTS = 4_096;
+    private static final long RETRY_DELAY_MILLIS = 1_000;
+
+    /** A restore whose client sends nothing for this long is aborted. */
+    private static final long RESTORE_IDLE_TIMEOUT_MILLIS = 60_000;
+
+    private final ControlContext context;
+    private final Scheduler scheduler;
+    private final CatalogStore store;
+    private final NamespaceLifecycle lifecycle;
+    private final ForcedRecovery forcedRecovery;
+    // By request token: a repeated request joins the running one.
+    private final Map<Long, CompletableFuture<Reply>> runningRequests = new HashMap<>();
+    // By name: completes when the last queued workflow has ended.
+    private final Map<String, CompletableFuture<?>> workflowQueues = new HashMap<>();
+    private final Set<String> unfinishedNames = new HashSet<>();
+    private final Map<Long, Restore> restoresByGroupId = new HashMap<>();
+    private boolean ready;
+    private boolean closed;
+
+    private record Restore(String namespace, List<String> members, long idleDeadlineNanos) {}
+
+    CatalogPrimary(ControlContext context, LocalGroups localGroups, GroupStarter starter, long catalogId) {
+        this.context = context;
+        this.scheduler = context.scheduler();
+        this.store = new CatalogStore(context, localGroups, catalogId);
+        this.lifecycle = new NamespaceLifecycle(context, store, starter);
+        this.forcedRecovery = new ForcedRecovery(context, lifecycle, starter);
+    }
+
+    void start() {
+        runUntilSuccess(
+                () -> store.activate()
+                        .thenCompose(_ -> store.announceDeletions())
+                        .thenCompose(_ -> store.scanEntries(this::resumeEntry)),
+                () -> {
+                    ready = true;
+                    runUntilSuccess(this::createDefaultNamespace, () -> {});
+                });
+    }
+
+    /** Stops background work. Steps in progress end with their next catalog operation. */
+    void close() {
+        closed = true;
+    }
+
+    CompletableFuture<Reply> handle(CatalogRequest request) {
+        if (!ready) {
+            throw new ControlException(FailureCode.UNAVAILABLE, "the catalog's primary is still reading its records");
+        }
+        if (!request.hasRequest()) {
+            return store.read(request.getResolve()).thenApply(this::createGroupReply);
+        }
+        long token = request.getRequest().getRequestToken();
+        CompletableFuture<Reply> running = runningRequests.get(token);
+        if (running != null) {
+            return running;
+        }
+        if (runningRequests.size() >= MAX_RUNNING_REQUESTS) {
+            throw new ControlException(
+                    FailureCode.OVERLOADED, "the catalog has " + MAX_RUNNING_REQUESTS + " requests in progress");
+        }
+        CompletableFuture<Reply> result = runRequest(request.getRequest(), token);
+        runningRequests.put(token, result);
+        scheduler.consume(result, _ -> runningRequests.remove(token), _ -> runningRequests.remove(token));
+        return result;
+    }
+
+    private CompletableFuture<Reply> runRequest(AdminRequest request, long token) {
+        long deadlineNanos = scheduler.computeDeadline(request.getTimeoutMillis());
+        return switch (request.getBodyCase()) {
+            case LIST_NAMESPACES ->
+                completedFuture(Reply.newBuilder()
+                        .setNamespaces(new StatusReporter(context).listNamespaces())
+                        .build());
+            case CREATE_NAMESPACE -> create(request.getCreateNamespace(), token, deadlineNanos);
+            case DELETE_NAMESPACE ->
+                runWorkflow(
+                                request.getDeleteNamespace().getNamespace(),
+                                deadlineNanos,
+                                entry -> lifecycle.delete(entry, token, deadlineNanos))
+                        .thenApply(entry -> Reply.newBuilder()
+                                .setDeletedGroupId(
+                                        entry.record().hasActive()
+                                                ? 0
+                                                : entry.record().getDeletionGroupId())
+                                .build());
+            case FORCE_RECOVERY ->
+                runWorkflow(
+                                request.getForceRecovery().getNamespace(),
+                                deadlineNanos,
+                                entry -> forcedRecovery.recover(entry, token))
+                        .thenApply(this::createGroupReply);
+            case IMPORT_KEYS -> importKeys(request.getImportKeys(), deadlineNanos);
+            case FINISH_RESTORE ->
+                runWorkflow(
+                                request.getFinishRestore().getNamespace(),
+                                deadlineNanos,
+                                entry -> lifecycle.finishRestore(entry, request.getFinishRestore()))
+                        .thenApply(this::createGroupReply);
+            default -> throw Arguments.reject("the catalog does not run request " + request.getBodyCase());
+        };
+    }
+
+    private CompletableFuture<Reply> create(CreateNamespaceRequest request, long forwardingToken, long deadlineNanos) {
+        long token = request.getRequestToken() == 0 ? forwardingToken : request.getRequestToken();
+        return runWorkflow(request.getNamespace(), deadlineNanos, entry -> lifecycle.create(entry, request, token))
+                .thenApply(entry -> {
+                    if (entry.record().hasActive()) {
+                        return createGroupReply(entry);
+                    }
+                    PendingGroup pending = entry.record().getPending();
+                    return createGroupReply(Descriptors.createInitial(
+                            pending.getGroupId(), entry.namespace(), pending.getMembersList()));
+                });
+    }
+
+    private CompletableFuture<Reply> importKeys(ImportKeysRequest request, long deadlineNanos) {
+        long groupId = request.getGroupId();
+        Restore restore = restoresByGroupId.get(groupId);
+        // The caller's right was checked against the request's namespace.
+        if (restore == null
+                || !(request.getNamespace().isEmpty() || request.getNamespace().equals(restore.namespace()))) {
+            throw NamespaceLifecycle.createNoRestoreFailure(groupId);
+        }
+        refreshRestore(groupId, restore.namespace(), restore.members());
+        CompletableFuture<CommandResult> result = new GroupClient(context, groupId, restore.members())
+                .write(Command.newBuilder().setImportKeys(request.getKeys()), deadlineNanos);
+        return Futures.explainFailure(result, FailureCode.OUTCOME_UNKNOWN, "the import did not commit")
+                .thenApply(_ -> createDoneReply());
+    }
+
+    /** Finishes an init whose caller is gone. A default namespace that an operator has deleted stays deleted. */
+    private CompletableFuture<Entry> createDefaultNamespace() {
+        CreateNamespaceRequest request = ClusterInitializer.createDefaultNamespaceRequest(
+                        context.directory().getClusterId())
+                .getCreateNamespace();
+        return enqueueWorkflow(request.getNamespace(), entry -> {
+            NamespaceRecord record = entry.record();
+            return store.isRebuilt() || record.hasActive() || record.getSealedRevision() > 0
+                    ? completedFuture(entry)
+                    : lifecycle.create(entry, request, request.getRequestToken());
+        });
+    }
+
+    private Reply createGroupReply(Entry entry) {
+        if (!entry.record().hasActive()) {
+            throw NamespaceLifecycle.createNotFoundFailure(entry.namespace());
+        }
+        return createGroupReply(lifecycle.publishActiveGroup(entry));
+    }
+
+    private static Reply createGroupReply(GroupDescriptor descriptor) {
+        return Reply.newBuilder().setGroup(Descriptors.toGroupState(descriptor)).build();
+    }
+
+    private static Reply createDoneReply() {
+        return Reply.newBuilder().setDone(Empty.getDefaultInstance()).build();
+    }
+
+    /** Queues a request's workflow. If it fails half way, the rest is finished or aborted in the background. */
+    private CompletableFuture<Entry> runWorkflow(
+            String namespace, long deadlineNanos, Function<Entry, CompletableFuture<Entry>> workflow) {
+        CompletableFuture<Entry> result = enqueueWorkflow(namespace, entry -> {
+            if (scheduler.isExpired(deadlineNanos)) {
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE,
+                        "an earlier request for namespace " + namespace + " was still running");
+            }
+            return workflow.apply(entry);
+        });
+        return Futures.recover(result, failure -> {
+            if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
+                scheduler.schedule(RETRY_DELAY_MILLIS, () -> finishInBackground(namespace));
+            }
+            throw failure;
+        });
+    }
+
+    /** Applies {@code workflow} to the name's current record, after all earlier workflows of that name. */
+    private CompletableFuture<Entry> enqueueWorkflow(
+            String namespace, Function<Entry, CompletableFuture<Entry>> workflow) {
+        CompletableFuture<Entry> result = workflowQueues
+                .getOrDefault(namespace, Futures.completeEmpty())
+                .thenCompose(_ -> store.read(namespace))
+                .thenCompose(entry -> {
+                    trackRestore(entry);
+                    return workflow.apply(entry).thenApply(updated -> {
+                        if (!updated.record().hasPending()) {
+                            restoresByGroupId.remove(entry.record().getPending().getGroupId());
+                        }
+                        trackRestore(updated);
+                        return updated;
+                    });
+                });
+        CompletableFuture<Optional<Entry>> ended = Futures.ignoreFailure(result);
+        workflowQueues.put(namespace, ended);
+        scheduler.consume(ended, _ -> workflowQueues.remove(namespace, ended), _ -> {});
+        return result;
+    }
+
+    private void resumeEntry(Entry entry) {
+        NamespaceRecord record = entry.record();
+        if (record.getActive().getMembersCount() > 0
+                && context.directory().findDescriptor(record.getActive().getGroupId()) == null) {
+            lifecycle.publishActiveGroup(entry);
+        }
+        trackRestore(entry);
+        if (NamespaceLifecycle.isUnfinished(record)) {
+            finishInBackground(entry.namespace());
+        }
+    }
+
+    private void finishInBackground(String namespace) {
+        if (unfinishedNames.add(namespace)) {
+            runUntilSuccess(
+                    () -> enqueueWorkflow(namespace, lifecycle::finishWorkflow),
+                    () -> unfinishedNames.remove(namespace));
+        }
+    }
+
+    private void trackRestore(Entry entry) {
+        PendingGroup pending = entry.record().getPending();
+        if (pending.getImporting() && !restoresByGroupId.containsKey(pending.getGroupId())) {
+            refreshRestore(pending.getGroupId(), entry.namespace(), pending.getMembersList());
+            abortRestoreWhenIdle(pending.getGroupId());
+        }
+    }
+
+    private void refreshRestore(long groupId, String namespace, List<String> members) {
+        restoresByGroupId.put(
+                groupId, new Restore(namespace, members, scheduler.computeDeadline(RESTORE_IDLE_TIMEOUT_MILLIS)));
+    }
+
+    private void abortRestoreWhenIdle(long groupId) {
+        Restore restore = restoresByGroupId.get(groupId);
+        if (restore == null || closed) {
+            return;
+        }
+        if (!scheduler.isExpired(restore.idleDeadlineNanos())) {
+            scheduler.schedule(
+                    scheduler.getRemainingMillis(restore.idleDeadlineNanos()), () -> abortRestoreWhenIdle(groupId));
+            return;
+        }
+        runUntilSuccess(
+                () -> enqueueWorkflow(
+                        restore.namespace(),
+                        entry -> entry.record().getPending().getGroupId() == groupId
+                                ? lifecycle.abortPendingGroup(entry)
+                                : completedFuture(entry)),
+                () -> restoresByGroupId.remove(groupId));
+    }
+
+    private <T> void runUntilSuccess(Supplier<CompletableFuture<T>> task, Runnable onSuccess) {
+        if (closed) {
+            return;
+        }
+        scheduler.consume(Futures.invoke(task), _ -> onSuccess.run(), failure -> {
+            LOG.debug("A catalog task will be retried: {}", failure.getMessage());
+            scheduler.schedule(RETRY_DELAY_MILLIS, () -> runUntilSuccess(task, onSuccess));
+        });
+    }
+}

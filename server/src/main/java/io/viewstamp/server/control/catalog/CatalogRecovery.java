@@ -1,0 +1,80 @@
+package io.viewstamp.server.control.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.cluster.GroupIds;
+import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.GroupHealth;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replaces a catalog that cannot recover with an empty one of the next generation. No namespace is lost: the new
+ * catalog takes over the groups that gossip knows.
+ */
+public final class CatalogRecovery {
+    private final ControlContext context;
+    private final CatalogProposer proposer;
+    private final GroupStarter starter;
+
+    public CatalogRecovery(ControlContext context, CatalogProposer proposer, GroupStarter starter) {
+        this.context = context;
+        this.proposer = proposer;
+        this.starter = starter;
+    }
+
+    /**
+     * Replaces the catalog if more than f of its members are known to have lost their state, and fails if it needs a
+     * decision by the operator.
+     */
+    public CompletableFuture<GroupDescriptor> recoverIfLost(long deadlineNanos) {
+        GroupDescriptor catalog = context.requireCatalog();
+        return ClusterSurvey.collect(context, List.of(catalog.groupId())).thenCompose(survey -> {
+            GroupHealth health = new GroupHealth(context, catalog, survey);
+            if (health.isLost()) {
+                return recover(deadlineNanos);
+            }
+            NamespaceStatus status = health.describe();
+            if (!status.getRemedy().isEmpty()) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "forced recovery needs the catalog, which waits for " + status.getWaitingFor() + "; remedy: "
+                                + status.getRemedy());
+            }
+            return completedFuture(catalog);
+        });
+    }
+
+    public CompletableFuture<GroupDescriptor> recover(long deadlineNanos) {
+        GroupDescriptor oldCatalog = context.requireCatalog();
+        int generation = GroupIds.getGeneration(oldCatalog.groupId()) + 1;
+        return ForcedRecovery.checkNotServing(context, oldCatalog)
+                .thenCompose(_ -> context.scheduler().retry(deadlineNanos, () -> chooseCatalog(generation)))
+                .thenCompose(catalog -> Futures.explainFailure(
+                                new GroupClient(context, catalog).confirmPrimary(deadlineNanos),
+                                FailureCode.OUTCOME_UNKNOWN,
+                                "the new catalog is not serving yet")
+                        .thenApply(_ -> catalog));
+    }
+
+    private CompletableFuture<GroupDescriptor> chooseCatalog(int generation) {
+        if (context.isCatalogChosen(generation)) {
+            return completedFuture(context.requireCatalog());
+        }
+        return ClusterSurvey.collect(context, List.of(context.requireCatalog().groupId()))
+                .thenCompose(survey -> proposer.runBallot(
+                        generation,
+                        context.directory().getClusterId(),
+                        survey.requireMajority(context.getNodeNames(), "forced recovery of the catalog"),
+                        () -> starter.chooseMembers(
+                                GroupDescriptor.CATALOG_NAMESPACE, starter.getDefaultReplicaCount())))
+                .thenApply(_ -> context.requireCatalog());
+    }
+}

@@ -1,0 +1,203 @@
+package io.viewstamp.server.control.catalog;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceInfo.Lifecycle;
+import io.viewstamp.server.control.catalog.CatalogStore.Entry;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.Descriptors;
+import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.server.control.rpc.ControlProto.ExportKeys;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
+import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.status.ClusterSurvey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a namespace's group that cannot recover with a new group, filled with the keys of the best surviving
+ * replica. The new group id keeps a returning member of the old group from mixing its log with the new one.
+ */
+final class ForcedRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(ForcedRecovery.class);
+
+    /** Longer than a view change, so that a group is not replaced in the middle of a failover. */
+    private static final long SERVING_CHECK_MILLIS = 3_000;
+
+    private static final long PAGE_TIMEOUT_MILLIS = 20_000;
+
+    /** Keeps new revisions above the lost ones even if the wall clock is behind the old group's revisions. */
+    private static final long LOST_REVISION_MARGIN = 1_000_000;
+
+    private final ControlContext context;
+    private final NamespaceLifecycle lifecycle;
+    private final GroupStarter starter;
+
+    /** @param info describes the committed part of the log only */
+    private record Survivor(String node, long epoch, long lastNormalView, long opNumber, NamespaceInfo info) {}
+
+    ForcedRecovery(ControlContext context, NamespaceLifecycle lifecycle, GroupStarter starter) {
+        this.context = context;
+        this.lifecycle = lifecycle;
+        this.starter = starter;
+    }
+
+    /** Fails if the group answers a quorum-confirmed read soon. */
+    static CompletableFuture<Empty> checkNotServing(ControlContext context, GroupDescriptor group) {
+        long deadlineNanos = context.scheduler().computeDeadline(SERVING_CHECK_MILLIS);
+        return Futures.ignoreFailure(new GroupClient(context, group).confirmPrimary(deadlineNanos))
+                .thenApply(primary -> {
+                    if (primary.isPresent()) {
+                        throw createServingFailure(group, primary.get());
+                    }
+                    return Empty.getDefaultInstance();
+                });
+    }
+
+    private static ControlException createServingFailure(GroupDescriptor group, String primary) {
+        return new ControlException(
+                FailureCode.FAILED_PRECONDITION,
+                "namespace " + Descriptors.getDisplayName(group) + " is serving, with primary " + primary
+                        + "; forced recovery is only for a group that cannot recover");
+    }
+
+    CompletableFuture<Entry> recover(Entry entry, long requestToken) {
+        if (!entry.record().hasActive()) {
+            throw NamespaceLifecycle.createNotFoundFailure(entry.namespace());
+        }
+        if (entry.record().getActive().getRequestToken() == requestToken) {
+            return lifecycle.finishActivation(entry);
+        }
+        GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
+        return checkNotServing(context, oldGroup)
+                .thenCompose(_ -> findSurvivor(oldGroup))
+                .thenCompose(survivor -> {
+                    NamespaceInfo info = survivor.map(Survivor::info).orElse(NamespaceInfo.getDefaultInstance());
+                    long quotaBytes = info.getQuotaBytes() > 0
+                            ? info.getQuotaBytes()
+                            : entry.record().getActive().getActivation().getQuotaBytes();
+                    long grantDelayMillis = info.getLifecycle() == Lifecycle.SEALED
+                            ? info.getLongestGrantTtlMillis()
+                            : NamespaceLifecycle.limitGrantDelay(info.getSuccessorDelayMillis());
+                    return lifecycle
+                            .startPendingGroup(
+                                    entry,
+                                    chooseMembers(oldGroup),
+                                    requestToken,
+                                    quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
+                            .thenCompose(started ->
+                                    lifecycle.abortOnFailure(started, copySurvivor(oldGroup, survivor, started)))
+                            .thenCompose(filled -> {
+                                LOG.warn(
+                                        "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
+                                        oldGroup.groupId(),
+                                        entry.namespace(),
+                                        survivor.map(Survivor::node).orElse("no replica"),
+                                        info.getRevision());
+                                return lifecycle.commitActive(
+                                        filled,
+                                        lifecycle.computeStartRevision(
+                                                filled, info.getRevision() + LOST_REVISION_MARGIN),
+                                        grantDelayMillis);
+                            });
+                });
+    }
+
+    /** A group of 5 shrinks to 3 if fewer than 5 nodes are left. */
+    private List<String> chooseMembers(GroupDescriptor oldGroup) {
+        long aliveCount = context.directory().getMembers().stream()
+                .filter(member -> member.intent() == NodeIntent.ACTIVE
+                        && context.directory().isReachable(member.name()))
+                .count();
+        int oldSize = oldGroup.members().size();
+        return starter.chooseMembers(oldGroup.namespace(), aliveCount < oldSize ? Math.min(oldSize, 3) : oldSize);
+    }
+
+    /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
+    private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
+        return ClusterSurvey.collect(context, List.of(group.groupId())).thenApply(survey -> {
+            Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
+            replicas.forEach((node, replica) -> {
+                if (replica.getServing()) {
+                    throw createServingFailure(group, node);
+                }
+            });
+            List<Survivor> survivors = new ArrayList<>();
+            for (String node : SurvivingLogs.rankNodes(replicas)) {
+                ReplicaState replica = Objects.requireNonNull(replicas.get(node));
+                if (replica.getLoading()) {
+                    throw new ControlException(
+                            FailureCode.UNAVAILABLE,
+                            "node " + node + " is still loading the state of namespace " + group.namespace());
+                }
+                survivors.add(new Survivor(
+                        node,
+                        replica.getEpoch(),
+                        replica.getLastNormalView(),
+                        replica.getOpNumber(),
+                        replica.getInfo()));
+            }
+            List<String> silentMembers = group.members().stream()
+                    .filter(node ->
+                            !survey.hasReplied(node) && context.getNodeNames().contains(node))
+                    .toList();
+            if (survivors.isEmpty() && !silentMembers.isEmpty()) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "no reachable node has data of namespace " + group.namespace() + ", but " + silentMembers
+                                + " may; restart one of them, or remove them all to continue with an empty namespace");
+            }
+            return survivors.stream().findFirst();
+        });
+    }
+
+    /** Copies the keys, then checks that the old group has not advanced meanwhile. */
+    private CompletableFuture<Empty> copySurvivor(
+            GroupDescriptor oldGroup, Optional<Survivor> survivor, Entry started) {
+        PendingGroup pending = started.record().getPending();
+        GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
+        ExportKeys.Builder export =
+                ExportKeys.newBuilder().setGroupId(oldGroup.groupId()).setTargetGroupId(pending.getGroupId());
+        return survivor.map(source -> copyKeys(source.node(), export, target))
+                .orElseGet(Futures::completeEmpty)
+                .thenCompose(_ -> findSurvivor(oldGroup))
+                .thenApply(latest -> {
+                    if (!latest.equals(survivor)) {
+                        throw new ControlException(
+                                FailureCode.UNAVAILABLE,
+                                "the replicas of namespace " + oldGroup.namespace() + " changed during the copy");
+                    }
+                    return Empty.getDefaultInstance();
+                });
+    }
+
+    private CompletableFuture<Empty> copyKeys(String source, ExportKeys.Builder export, GroupClient target) {
+        return context.rpc()
+                .call(source, Call.newBuilder().setExportKeys(export), PAGE_TIMEOUT_MILLIS)
+                .thenCompose(reply -> {
+                    List<KeyValue> page = reply.getKeys().getKeyValuesList();
+                    if (page.isEmpty()) {
+                        return Futures.completeEmpty();
+                    }
+                    long deadlineNanos = context.scheduler().computeDeadline(PAGE_TIMEOUT_MILLIS);
+                    return target.write(Command.newBuilder().setImportKeys(reply.getKeys()), deadlineNanos)
+                            .thenCompose(
+                                    _ -> copyKeys(source, export.setFromKey(CatalogStore.getNextKey(page)), target));
+                });
+    }
+}

@@ -1,0 +1,201 @@
+package io.viewstamp.server.control.status;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.server.control.cluster.Capacities;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.Descriptors;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
+import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from a survey whether a group serves and, if it does not, what it waits for. */
+public final class GroupHealth {
+    private static final Comparator<ReplicaState> VIEW_ORDER =
+            Comparator.comparingLong(ReplicaState::getEpoch).thenComparingLong(ReplicaState::getView);
+
+    private final ControlContext context;
+    private final GroupDescriptor descriptor;
+    private final ClusterSurvey survey;
+    private final NavigableMap<String, ReplicaState> replicas;
+    private final long epoch;
+    private final List<String> members;
+
+    public GroupHealth(ControlContext context, GroupDescriptor descriptor, ClusterSurvey survey) {
+        this.context = context;
+        this.descriptor = descriptor;
+        this.survey = survey;
+        this.replicas = survey.getReplicas(descriptor.groupId());
+        // A replica can know an epoch that gossip has not brought to this node yet.
+        Optional<ReplicaState> later =
+                replicas.values().stream().max(VIEW_ORDER).filter(replica -> replica.getEpoch() > descriptor.epoch());
+        this.epoch = later.map(ReplicaState::getEpoch).orElse(descriptor.epoch());
+        this.members = later.<List<String>>map(ReplicaState::getMembersList).orElse(descriptor.members());
+    }
+
+    /** Returns true if more than f members are known to have lost their state, so that recovery cannot finish. */
+    public boolean isLost() {
+        return getLostMembers().size() > members.size() / 2;
+    }
+
+    public NamespaceStatus describe() {
+        NamespaceStatus.Builder status = describeReplicas("unreachable");
+        if (status.getPrimary().isEmpty()) {
+            explainOutage(status);
+        } else {
+            explainBlockedRepair(status);
+        }
+        return status.build();
+    }
+
+    /** @param absentStatus the status of a member whose node is not in the survey */
+    NamespaceStatus.Builder describeReplicas(String absentStatus) {
+        NamespaceStatus.Builder status = NamespaceStatus.newBuilder()
+                .setName(Descriptors.getDisplayName(descriptor))
+                .setGroupId(descriptor.groupId())
+                .setEpoch(epoch)
+                .setRequestsPerSecond(context.directory().getRequestRate(descriptor.groupId()))
+                .setStoredBytes(context.directory().getStoredBytes(descriptor.groupId()));
+        ReplicaState primary = null;
+        for (String node : members) {
+            ReplicaState replica = replicas.get(node);
+            status.addMembers(describeMember(node, replica, absentStatus));
+            if (replica != null && replica.getEpoch() == epoch) {
+                status.setView(Math.max(status.getView(), replica.getView()));
+                if (replica.getServing() && (primary == null || replica.getView() > primary.getView())) {
+                    primary = replica;
+                    status.setPrimary(node);
+                }
+            }
+        }
+        if (primary == null) {
+            replicas.values().stream()
+                    .map(ReplicaState::getInfo)
+                    .filter(info -> info.getQuotaBytes() > 0)
+                    .max(Comparator.comparingLong(NamespaceInfo::getRevision))
+                    .ifPresent(
+                            info -> status.setStoredBytes(info.getStoredBytes()).setQuotaBytes(info.getQuotaBytes()));
+            return status;
+        }
+        status.setFeatureLevel(Math.max(FeatureLevel.INITIAL, primary.getInfo().getFeatureLevel()));
+        status.setView(primary.getView())
+                .setStoredBytes(primary.getInfo().getStoredBytes())
+                .setQuotaBytes(primary.getInfo().getQuotaBytes());
+        switch (primary.getInfo().getLifecycle()) {
+            case CREATED -> status.setWaitingFor("its activation by the catalog's primary");
+            case SEALED -> status.setDeleting(true).setWaitingFor("its grants to expire, because it is being deleted");
+            default -> status.setServing(true);
+        }
+        return status;
+    }
+
+    private MemberStatus.Builder describeMember(String node, @Nullable ReplicaState replica, String absentStatus) {
+        MemberStatus.Builder member = MemberStatus.newBuilder().setNode(node);
+        if (replica == null) {
+            // A live member without a replica starts one in recovery mode.
+            return member.setStatus(survey.hasReplied(node) ? "recovering" : absentStatus);
+        }
+        String status = switch (replica.getStatus()) {
+            case NORMAL -> "normal";
+            case VIEW_CHANGE -> "view_change";
+            case RECOVERING -> "recovering";
+            case LEARNER -> "learner";
+            case TRANSITIONING, RETIRING, RETIRED, UNRECOGNIZED -> "transitioning";
+        };
+        return member.setStatus(status)
+                .setLoading(replica.getLoading())
+                .setOpNumber(replica.getOpNumber())
+                .setCommitNumber(replica.getCommitNumber())
+                .setEpoch(replica.getEpoch())
+                .setView(replica.getView());
+    }
+
+    private void explainBlockedRepair(NamespaceStatus.Builder status) {
+        boolean needsReplacement = members.stream()
+                .map(context.directory()::findMember)
+                .anyMatch(node ->
+                        node != null && (node.state() == Member.State.DEAD || node.intent() != NodeIntent.ACTIVE));
+        if (!needsReplacement
+                || replicas.values().stream().anyMatch(replica -> replica.getStatus() == ReplicaState.Status.LEARNER)) {
+            return;
+        }
+        long replicaBytes =
+                Objects.requireNonNull(replicas.get(status.getPrimary())).getCopyBytes();
+        List<Member> candidates = Capacities.listCandidates(context, members);
+        List<Member> fullNodes = Capacities.selectFullNodes(candidates, replicaBytes);
+        List<Member> outdatedNodes = OutdatedNodes.selectOutdatedNodes(candidates, status.getFeatureLevel());
+        if (!candidates.isEmpty()
+                && candidates.stream().allMatch(node -> fullNodes.contains(node) || outdatedNodes.contains(node))) {
+            status.setRepairBlockedBy(
+                    outdatedNodes.isEmpty()
+                            ? Capacities.describeShortage(candidates, replicaBytes)
+                            : OutdatedNodes.describeUpgrade(outdatedNodes, status.getFeatureLevel()));
+        }
+    }
+
+    private void explainOutage(NamespaceStatus.Builder status) {
+        String forceCommand = "viewstamp namespace force-recover " + status.getName();
+        int toleratedCount = members.size() / 2;
+        List<String> lost = getLostMembers();
+        List<String> absent = members.stream()
+                .filter(node -> !survey.hasReplied(node) && !lost.contains(node))
+                .toList();
+        String absentNames = String.join(", ", absent);
+        if (isLost()) {
+            status.setWaitingFor("an operator: " + String.join(", ", lost) + " have lost their state, and only "
+                            + toleratedCount + " of " + members.size() + " members may")
+                    .setRemedy(forceCommand);
+        } else if (countMembers(ReplicaState.Status.NORMAL) + countMembers(ReplicaState.Status.VIEW_CHANGE)
+                > toleratedCount) {
+            status.setWaitingFor("a view change");
+        } else if (absent.isEmpty()) {
+            status.setWaitingFor(
+                    countMembers(ReplicaState.Status.RECOVERING) > 0
+                            ? "the recovery of its members"
+                            : "the state transfer into epoch " + epoch);
+        } else if (lost.size() + absent.size() <= toleratedCount) {
+            status.setWaitingFor(absentNames + " to return: too few members have recovered to continue without "
+                            + (absent.size() == 1 ? "it" : "them")
+                            + "; run the remedy only if that data is permanently lost")
+                    .setRemedy(absent.stream()
+                            .map(node -> "viewstamp node remove " + node + " --lost")
+                            .collect(Collectors.joining(" && ")));
+        } else {
+            status.setWaitingFor(
+                            absentNames + " to return: no majority with state is reachable; the remedy may lose writes,"
+                                    + " so run it only if that data is permanently lost")
+                    .setRemedy(forceCommand);
+        }
+    }
+
+    private long countMembers(ReplicaState.Status status) {
+        return members.stream()
+                .map(replicas::get)
+                .filter(replica -> replica != null && replica.getEpoch() == epoch && replica.getStatus() == status)
+                .count();
+    }
+
+    private List<String> getLostMembers() {
+        return members.stream()
+                .filter(node -> {
+                    ReplicaState replica = replicas.get(node);
+                    return replica != null
+                            ? replica.getStateLost()
+                            : replicas.values().stream()
+                                    .anyMatch(other -> other.getEpoch() == epoch
+                                            && other.getDeclaredLostList().contains(node));
+                })
+                .toList();
+    }
+}
