@@ -301,6 +301,8 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- A module runs one test class per 8 cores, and at least one. -->
+            <forkCount>0.125C</forkCount>
           </configuration>
         </plugin>
         <plugin>

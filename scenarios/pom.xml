@@ -18,16 +18,4 @@
       <artifactId>viewstamp-benchmarks</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Most test classes wait for real clusters. One runs per 8 cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

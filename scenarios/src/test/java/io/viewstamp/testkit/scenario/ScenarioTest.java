@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.scenario;
 
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,7 +27,8 @@ class ScenarioTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path logDirectory;
 
-    @ParameterizedTest
+    @Execution(ExecutionMode.CONCURRENT)
+@ParameterizedTest
     @CsvSource({
         "mass-view-change, pause_failover_p99_ms",
         "recovery-under-load, dead_source_recovery_ms",
