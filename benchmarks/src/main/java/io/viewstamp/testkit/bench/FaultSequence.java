@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.bench;
 
 import io.viewstamp.testkit.cluster.PacketFilter;
+import io.viewstamp.testkit.cluster.ProcessFaultInjector;
 import io.viewstamp.testkit.cluster.ServerProcess;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverAdmin;
@@ -117,8 +118,7 @@ final class FaultSequence {
     private Times restartAll() {
         long faultNanos = System.nanoTime();
         cluster.getServers().forEach(ServerProcess::pause);
-        cluster.getServers().parallelStream().forEach(ServerProcess::kill);
-        cluster.getServers().forEach(ServerProcess::deleteRuntimeDirectory);
+        ProcessFaultInjector.killForReboot(cluster.getServers());
         long launchNanos = System.nanoTime();
         cluster.getServers().forEach(ServerProcess::launch);
         return waitUntilHealthy(faultNanos, launchNanos);

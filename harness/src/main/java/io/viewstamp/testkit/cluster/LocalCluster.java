@@ -91,8 +91,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills all the nodes before it starts any, and deletes their runtime directories. */
     public void rebootNodes(List<LocalNode> targets) {
-        targets.parallelStream().forEach(LocalNode::kill);
-        targets.forEach(LocalNode::deleteRuntimeDirectory);
+        ProcessFaultInjector.killForReboot(targets);
         startNodes(targets);
     }
 

@@ -37,13 +37,17 @@ public final class NodeDisk {
         FileTrees.deleteTree(directory);
     }
 
-    /** Returns a copy for {@link #restoreCopy}. The node may also be paused. */
+    /** Returns a copy for {@link #restoreCopy}. A running node is paused meanwhile. */
     public synchronized Path saveCopy() {
-        if (!node.isPaused()) {
-            node.checkStopped();
+        boolean needsPause = node.isRunning() && !node.isPaused();
+        if (needsPause) {
+            node.pause();
         }
         Path copy = directory.resolveSibling(directory.getFileName() + "-copy-" + ++copyCount);
         FileTrees.copyTree(directory, copy);
+        if (needsPause) {
+            node.resume();
+        }
         return copy;
     }
 

@@ -5,6 +5,8 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.ProcessFaultInjector;
+import io.viewstamp.testkit.cluster.RandomChoices;
 import io.viewstamp.testkit.proxy.LinkFault;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,7 +40,8 @@ final class RandomFaults {
         this.cluster = target.getCluster();
         this.random = random;
         this.clientNames = clientNames;
-        cluster.getNodes().forEach(this::saveDisk);
+        cluster.getNodes()
+                .forEach(node -> diskCopies.put(node.getName(), node.getDisk().saveCopy()));
     }
 
     /** Returns faults that may overlap a reconfiguration. */
@@ -109,7 +112,8 @@ final class RandomFaults {
 
     private Runnable chooseReconfiguration() {
         Admin admin = cluster.getAdmin();
-        String namespace = chooseElement(List.of(TestCluster.MOVING, TestCluster.WIDE, TestCluster.BULK));
+        String namespace =
+                RandomChoices.chooseElement(List.of(TestCluster.MOVING, TestCluster.WIDE, TestCluster.BULK), random);
         List<String> members = target.getMembers(namespace);
         int choice = random.nextInt(4);
         if (choice == 0) {
@@ -121,8 +125,7 @@ final class RandomFaults {
             record.addFault("resize " + namespace + " to " + replicaCount);
             return () -> admin.resizeNamespace(namespace, replicaCount);
         }
-        List<String> destination = new ArrayList<>(target.getNodeNames());
-        Collections.shuffle(destination, random);
+        List<String> destination = RandomChoices.shuffleCopy(target.getNodeNames(), random);
         List<String> nodes = destination.subList(0, members.size() < 5 ? 3 : 5);
         record.addFault("move " + namespace + " from " + members + " to " + nodes);
         return () -> admin.moveNamespace(namespace, nodes);
@@ -132,7 +135,7 @@ final class RandomFaults {
         List<LocalNode> nodes =
                 chooseNodes(1 + random.nextInt(cluster.getNodes().size()));
         record.addFault("kill " + nodes);
-        nodes.parallelStream().forEach(LocalNode::kill);
+        ProcessFaultInjector.killConcurrently(nodes);
         holdFault();
     }
 
@@ -160,13 +163,7 @@ final class RandomFaults {
     private void wipeNodes(List<LocalNode> nodes) {
         boolean reboot = random.nextBoolean();
         record.addFault("wipe " + nodes + ", reboot=" + reboot);
-        for (LocalNode node : nodes) {
-            node.kill();
-            node.getDisk().wipe();
-            if (reboot) {
-                node.deleteRuntimeDirectory();
-            }
-        }
+        nodes.forEach(node -> ProcessFaultInjector.killAndWipeDisk(node, reboot));
     }
 
     private void restoreOldDisk() {
@@ -176,10 +173,7 @@ final class RandomFaults {
         node.kill();
         Path copy = Objects.requireNonNull(
                 diskCopies.put(node.getName(), node.getDisk().saveCopy()));
-        node.getDisk().restoreCopy(copy);
-        if (reboot) {
-            node.deleteRuntimeDirectory();
-        }
+        ProcessFaultInjector.killAndRestoreDisk(node, copy, reboot);
     }
 
     private void splitNetwork() {
@@ -202,7 +196,7 @@ final class RandomFaults {
             List<String> destinations = parties.stream()
                     .filter(party -> random.nextBoolean() && !party.equals(source.getName()))
                     .toList();
-            LinkFault fault = chooseElement(faults);
+            LinkFault fault = RandomChoices.chooseElement(faults, random);
             record.addFault(fault + " from " + source + " to " + destinations);
             target.getProxy().setFault(List.of(source.getName()), destinations, fault);
         }
@@ -210,7 +204,7 @@ final class RandomFaults {
     }
 
     private void isolateClient() {
-        String client = chooseElement(clientNames);
+        String client = RandomChoices.chooseElement(clientNames, random);
         record.addFault("isolate " + client + " for two TTLs");
         target.getProxy().isolate(client);
         Workers.sleepMillis(2 * ElectionWorkload.TTL.toMillis());
@@ -227,26 +221,15 @@ final class RandomFaults {
         holdFault();
     }
 
-    private void saveDisk(LocalNode node) {
-        node.pause();
-        diskCopies.put(node.getName(), node.getDisk().saveCopy());
-        node.resume();
-    }
-
     private void holdFault() {
         Workers.sleepMillis(200 + random.nextInt(3500));
     }
 
     /** The first node is the primary of a namespace under load. */
     private List<LocalNode> chooseNodes(int nodeCount) {
-        List<LocalNode> nodes = new ArrayList<>(cluster.getNodes());
-        Collections.shuffle(nodes, random);
-        LocalNode primary = cluster.findPrimary(chooseElement(TestCluster.LOADED_NAMESPACES));
+        List<LocalNode> nodes = RandomChoices.shuffleCopy(cluster.getNodes(), random);
+        LocalNode primary = cluster.findPrimary(RandomChoices.chooseElement(TestCluster.LOADED_NAMESPACES, random));
         Collections.swap(nodes, 0, nodes.indexOf(primary));
         return List.copyOf(nodes.subList(0, nodeCount));
-    }
-
-    private <T> T chooseElement(List<T> elements) {
-        return elements.get(random.nextInt(elements.size()));
     }
 }

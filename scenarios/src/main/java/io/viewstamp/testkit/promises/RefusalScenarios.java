@@ -2,14 +2,14 @@ package io.viewstamp.testkit.promises;
 
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.ProcessFaultInjector;
+import io.viewstamp.testkit.cluster.RandomChoices;
 import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.RefusalWindow;
 import io.viewstamp.testkit.promises.Event.Write;
 import io.viewstamp.testkit.proxy.LinkFault;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -74,23 +74,17 @@ final class RefusalScenarios {
         boolean reboot = random.nextBoolean();
         record.addFault("isolate " + laggingBackup + ", write, pause " + primary + ", give " + damagedBackup
                 + (oldDisk ? " an old" : " an empty") + " disk, reboot=" + reboot);
-        damagedBackup.pause();
         Path copy = damagedBackup.getDisk().saveCopy();
-        damagedBackup.resume();
         RecordingNamespace probe = connectProbe(TestCluster.FIXED);
         // A reset, unlike a drop, does not deliver the missed messages when the link heals.
         target.getProxy().setFaultBothWays(List.of(laggingBackup), members.subList(0, 2), LinkFault.RESET);
         probe.insertKey(Workers.LIVENESS_TIMEOUT).join();
         boolean sameMembers = Set.copyOf(target.getMembers(TestCluster.FIXED)).equals(Set.copyOf(members));
         primary.pause();
-        damagedBackup.kill();
         if (oldDisk) {
-            damagedBackup.getDisk().restoreCopy(copy);
+            ProcessFaultInjector.killAndRestoreDisk(damagedBackup, copy, reboot);
         } else {
-            damagedBackup.getDisk().wipe();
-        }
-        if (reboot) {
-            damagedBackup.deleteRuntimeDirectory();
+            ProcessFaultInjector.killAndWipeDisk(damagedBackup, reboot);
         }
         target.getProxy().heal();
         damagedBackup.start();
@@ -103,8 +97,7 @@ final class RefusalScenarios {
     /** Moves a namespace to a configuration whose majority is two new members that cannot reach the old ones. */
     void isolateNewMembers() {
         List<String> members = target.getMembers(TestCluster.FIXED);
-        List<String> nonMembers = new ArrayList<>(target.getOtherNodeNames(members));
-        Collections.shuffle(nonMembers, random);
+        List<String> nonMembers = RandomChoices.shuffleCopy(target.getOtherNodeNames(members), random);
         List<String> destination = List.of(members.getFirst(), nonMembers.get(0), nonMembers.get(1));
         RecordingNamespace probe = connectProbe(TestCluster.FIXED);
         record.addFault("move " + TestCluster.FIXED + " from " + members + " to unreachable " + destination);

@@ -7,6 +7,7 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
 import io.viewstamp.testkit.status.Groups;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -8,6 +8,8 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.bench.Report;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.load.LatencyDistribution;
+import io.viewstamp.testkit.scenario.run.Scenario;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
 import io.viewstamp.testkit.status.Groups;
 import java.time.Duration;
 import java.time.Instant;

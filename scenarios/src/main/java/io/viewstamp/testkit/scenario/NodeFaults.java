@@ -3,6 +3,10 @@ package io.viewstamp.testkit.scenario;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.ProcessFaultInjector;
+import io.viewstamp.testkit.scenario.run.Scenario;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
+import io.viewstamp.testkit.scenario.run.ScenarioSize;
 import io.viewstamp.testkit.status.Groups;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,8 +31,7 @@ final class NodeFaults implements Scenario {
         injectFault(run, "kill", LocalNode::kill, LocalNode::start);
         injectFault(run, "pause", LocalNode::pause, LocalNode::resume);
         injectFault(run, "wiped_disk", LocalNode::kill, node -> {
-            node.getDisk().wipe();
-            node.deleteRuntimeDirectory();
+            ProcessFaultInjector.killAndWipeDisk(node, /* reboot= */ true);
             node.start();
         });
         restoreOldDisk(run, "old_disk", false);
@@ -80,16 +83,11 @@ final class NodeFaults implements Scenario {
     /** The node acknowledges writes between the copy and its restoration, so the copy lacks them. */
     private static void restoreOldDisk(ScenarioRun run, String fault, boolean reboot) throws InterruptedException {
         LocalNode target = choosePrimary(run);
-        target.pause();
         Path copy = target.getDisk().saveCopy();
-        target.resume();
         run.observer.waitUntilHealthy();
         Thread.sleep(run.size.choose(Duration.ofSeconds(3), Duration.ofSeconds(1)));
         injectFault(run, fault, target, LocalNode::kill, node -> {
-            node.getDisk().restoreCopy(copy);
-            if (reboot) {
-                node.deleteRuntimeDirectory();
-            }
+            ProcessFaultInjector.killAndRestoreDisk(node, copy, reboot);
             node.start();
         });
     }

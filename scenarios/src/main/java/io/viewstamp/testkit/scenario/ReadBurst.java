@@ -6,6 +6,7 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

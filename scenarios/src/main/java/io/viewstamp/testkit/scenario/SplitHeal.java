@@ -4,6 +4,12 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.ProcessFaultInjector;
+import io.viewstamp.testkit.scenario.run.Agreement;
+import io.viewstamp.testkit.scenario.run.ClusterObserver;
+import io.viewstamp.testkit.scenario.run.Scenario;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
+import io.viewstamp.testkit.scenario.run.ScenarioSize;
 import io.viewstamp.testkit.status.Groups;
 import io.viewstamp.testkit.workload.Workload;
 import java.nio.file.Path;
@@ -82,9 +88,7 @@ final class SplitHeal implements Scenario {
         Map<String, Path> copies = new LinkedHashMap<>();
         for (String name : nodes) {
             LocalNode node = run.cluster.getNode(name);
-            node.pause();
             copies.put(name, node.getDisk().saveCopy());
-            node.resume();
             run.observer.waitUntilHealthy();
         }
         return copies;
@@ -134,12 +138,10 @@ final class SplitHeal implements Scenario {
 
     /** {@code oldDisk} is null for an empty disk. */
     private static void restartWithDisk(LocalNode node, @Nullable Path oldDisk) {
-        node.kill();
-        node.deleteRuntimeDirectory();
         if (oldDisk == null) {
-            node.getDisk().wipe();
+            ProcessFaultInjector.killAndWipeDisk(node, /* reboot= */ true);
         } else {
-            node.getDisk().restoreCopy(oldDisk);
+            ProcessFaultInjector.killAndRestoreDisk(node, oldDisk, /* reboot= */ true);
         }
         node.start();
     }

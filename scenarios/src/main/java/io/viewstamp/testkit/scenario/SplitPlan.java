@@ -2,6 +2,7 @@ package io.viewstamp.testkit.scenario;
 
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
 import io.viewstamp.testkit.status.Groups;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,7 +1,6 @@
 /**
- * Fault scenarios: real node processes under load, with a checked history. {@link
- * io.viewstamp.testkit.scenario.ScenarioRunner} runs one {@link io.viewstamp.testkit.scenario.Scenario} on the calling
- * thread, and {@link io.viewstamp.testkit.scenario.ScenarioCommand} is the entry point.
+ * Scripted faults on real processes under load. {@link io.viewstamp.testkit.scenario.ScenarioCommand} is the entry
+ * point, and runs one scenario on the calling thread.
  */
 @NullMarked
 package io.viewstamp.testkit.scenario;

@@ -1,12 +1,14 @@
 package io.viewstamp.testkit.scenario;
 
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.viewstamp.testkit.bench.Report;
+import io.viewstamp.testkit.scenario.run.Scenario;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
+import io.viewstamp.testkit.scenario.run.ScenarioRunner;
+import io.viewstamp.testkit.scenario.run.ScenarioSize;
 import io.viewstamp.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,6 +18,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
@@ -28,7 +32,7 @@ class ScenarioTest {
     Path logDirectory;
 
     @Execution(ExecutionMode.CONCURRENT)
-@ParameterizedTest
+    @ParameterizedTest
     @CsvSource({
         "mass-view-change, pause_failover_p99_ms",
         "recovery-under-load, dead_source_recovery_ms",

@@ -7,7 +7,7 @@ import io.viewstamp.testkit.checker.HistoryChecker;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.history.MemoryHistory;
 import io.viewstamp.testkit.process.ChildProcesses;
-import io.viewstamp.testkit.scenario.ScenarioRun;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;

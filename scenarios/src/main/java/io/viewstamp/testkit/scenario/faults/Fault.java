@@ -1,8 +1,7 @@
 package io.viewstamp.testkit.scenario.faults;
 
+import io.viewstamp.testkit.cluster.RandomChoices;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.slf4j.LoggerFactory;
@@ -15,13 +14,11 @@ import org.slf4j.LoggerFactory;
  */
 record Fault(FaultKind kind, Duration delay, Duration duration, Random random) {
     <T> T chooseElement(List<T> elements) {
-        return elements.get(random.nextInt(elements.size()));
+        return RandomChoices.chooseElement(elements, random);
     }
 
     <T> List<T> chooseElements(List<T> elements, int count) {
-        List<T> shuffled = new ArrayList<>(elements);
-        Collections.shuffle(shuffled, random);
-        return shuffled.subList(0, count);
+        return RandomChoices.shuffleCopy(elements, random).subList(0, count);
     }
 
     void logInjection(Object target) {

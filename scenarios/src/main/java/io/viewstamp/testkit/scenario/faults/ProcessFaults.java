@@ -2,13 +2,9 @@ package io.viewstamp.testkit.scenario.faults;
 
 import io.viewstamp.testkit.cluster.DiskFault;
 import io.viewstamp.testkit.cluster.LocalNode;
-import io.viewstamp.testkit.cluster.NodeDisk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
+import io.viewstamp.testkit.cluster.ProcessFaultInjector;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +13,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Faults of node processes and their disks. A node has one fault of each of the two classes at a time; a later one
  * waits. A restart does not wait for the node to listen, so the next fault can occur during its start-up.
  */
 final class ProcessFaults {
-    private static final Logger LOG = LoggerFactory.getLogger(ProcessFaults.class);
 
     private final List<LocalNode> nodes;
     private final Map<LocalNode, Lock> processLocks = new HashMap<>();
@@ -38,9 +31,7 @@ final class ProcessFaults {
         for (LocalNode node : nodes) {
             processLocks.put(node, new ReentrantLock());
             diskLocks.put(node, new ReentrantLock());
-            node.pause();
             oldCopies.put(node, node.getDisk().saveCopy());
-            node.resume();
         }
     }
 
@@ -72,13 +63,12 @@ final class ProcessFaults {
     void destroyState(Fault fault, List<LocalNode> candidates) throws InterruptedException {
         boolean single = candidates.size() > 1 && fault.random().nextInt(3) == 0;
         stopNodes(fault, single ? List.of(fault.chooseElement(candidates)) : candidates, node -> {
-            if (fault.random().nextBoolean()) {
-                node.deleteRuntimeDirectory();
-            }
+            boolean reboot = fault.random().nextBoolean();
             switch (fault.kind()) {
-                case WIPED_DISK -> node.getDisk().wipe();
-                case OLD_DISK -> node.getDisk().restoreCopy(Objects.requireNonNull(oldCopies.get(node)));
-                default -> corruptFile(fault, node.getDisk());
+                case WIPED_DISK -> ProcessFaultInjector.killAndWipeDisk(node, reboot);
+                case OLD_DISK ->
+                    ProcessFaultInjector.killAndRestoreDisk(node, Objects.requireNonNull(oldCopies.get(node)), reboot);
+                default -> ProcessFaultInjector.killAndCorruptFile(node, fault.random(), reboot);
             }
         });
     }
@@ -126,45 +116,6 @@ final class ProcessFaults {
             targets.forEach(LocalNode::launch);
         } finally {
             locks.forEach(Lock::unlock);
-        }
-    }
-
-    private static void corruptFile(Fault fault, NodeDisk disk) {
-        // The directory is absent if the node was killed again just after a wipe.
-        List<Path> files = Files.isDirectory(disk.getDirectory())
-                ? disk.listFiles().stream()
-                        .filter(file -> disk.getDirectory().equals(file.getParent()))
-                        .filter(file -> file.toFile().length() > 0)
-                        .toList()
-                : List.of();
-        if (files.isEmpty()) {
-            return;
-        }
-        Path file = fault.chooseElement(files);
-        long sizeBytes = file.toFile().length();
-        // Low offsets are preferred, because the end of a preallocated WAL segment is unused.
-        long offset = (long) (sizeBytes * Math.pow(fault.random().nextDouble(), 4));
-        try {
-            switch (fault.random().nextInt(4)) {
-                case 0 -> {
-                    LOG.info("deleting {}", file);
-                    Files.delete(file);
-                }
-                case 1 -> {
-                    LOG.info("truncating {} at offset={}", file, offset);
-                    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-                        channel.truncate(offset);
-                    }
-                }
-                default -> {
-                    int byteCount = (int)
-                            Math.min(sizeBytes - offset, 1L << fault.random().nextInt(14));
-                    LOG.info("inverting {} bytes of {} at offset={}", byteCount, file, offset);
-                    disk.corruptFile(file, offset, byteCount);
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot corrupt " + file, e);
         }
     }
 }

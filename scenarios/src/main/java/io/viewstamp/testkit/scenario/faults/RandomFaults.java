@@ -2,9 +2,9 @@ package io.viewstamp.testkit.scenario.faults;
 
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalNode;
-import io.viewstamp.testkit.scenario.Scenario;
-import io.viewstamp.testkit.scenario.ScenarioRun;
-import io.viewstamp.testkit.scenario.ScenarioSize;
+import io.viewstamp.testkit.scenario.run.Scenario;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
+import io.viewstamp.testkit.scenario.run.ScenarioSize;
 import io.viewstamp.testkit.workload.Workload;
 import io.viewstamp.testkit.workload.Workloads;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.viewstamp.testkit.scenario.faults;
 
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.cluster.LocalNode;
-import io.viewstamp.testkit.scenario.ScenarioRun;
+import io.viewstamp.testkit.scenario.run.ScenarioRun;
 import io.viewstamp.testkit.status.Groups;
 import java.util.ArrayList;
 import java.util.List;

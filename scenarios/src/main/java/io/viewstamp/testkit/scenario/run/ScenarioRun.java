@@ -1,8 +1,9 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.scenario.run;
 
 import io.viewstamp.testkit.bench.Report;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.RandomChoices;
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.load.WindowStatistics;
@@ -10,7 +11,6 @@ import io.viewstamp.testkit.workload.NamespacePlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -65,13 +65,11 @@ public final class ScenarioRun {
     }
 
     public <T> List<T> shuffleCopy(Collection<T> elements) {
-        List<T> shuffled = new ArrayList<>(elements);
-        Collections.shuffle(shuffled, random);
-        return shuffled;
+        return RandomChoices.shuffleCopy(elements, random);
     }
 
     public <T> T chooseElement(List<T> elements) {
-        return elements.get(random.nextInt(elements.size()));
+        return RandomChoices.chooseElement(elements, random);
     }
 
     /** Reports the figure {@code name}, and checks it against a time limit. */

@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.scenario.run;
 
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
@@ -33,7 +33,7 @@ public final class Agreement {
         }
     }
 
-    List<NamespaceStatus> listLatestGroups() {
+    public List<NamespaceStatus> listLatestGroups() {
         return List.copyOf(latestGroups.values());
     }
 
@@ -89,7 +89,7 @@ public final class Agreement {
     }
 
     /** A status lists one group per name, so a second group shows only in the nodes' replica counts. */
-    static List<String> findSurplusReplicas(ClusterStatus status) {
+    public static List<String> findSurplusReplicas(ClusterStatus status) {
         List<String> problems = new ArrayList<>();
         for (NodeStatus node : status.getNodesList()) {
             long membershipCount = Groups.listGroups(status).stream()

@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.scenario.run;
 
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.workload.Workload;

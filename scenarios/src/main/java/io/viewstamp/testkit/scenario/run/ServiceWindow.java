@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.scenario.run;
 
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.history.Operation;

@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.scenario.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.scenario.run;
 
 import io.viewstamp.testkit.bench.CoreAssignment;
 import io.viewstamp.testkit.bench.Report;
@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts a cluster and its load, runs a {@link Scenario} on them, and checks the history. */
-final class ScenarioRunner {
+public final class ScenarioRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ScenarioRunner.class);
 
     /** On few cores, the optimizing compiler takes more time than it saves. */
@@ -38,7 +38,7 @@ final class ScenarioRunner {
     private final Report report;
 
     /** {@code outputDirectory} keeps the node logs, and the history if that has a violation. */
-    ScenarioRunner(
+    public ScenarioRunner(
             Scenario scenario,
             ScenarioSize size,
             long seed,
@@ -54,7 +54,7 @@ final class ScenarioRunner {
     }
 
     /** Fills the report and returns the number of violations. Throws if the run could not be set up or checked. */
-    long runScenario(Workload workload) throws IOException, InterruptedException {
+    public long runScenario(Workload workload) throws IOException, InterruptedException {
         if (!workload.tls()) {
             return runScenario(workload, null);
         }

@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.scenario;
+package io.viewstamp.testkit.scenario.run;
 
 import io.viewstamp.testkit.workload.Workload;
 import io.viewstamp.testkit.workload.Workloads;
@@ -17,7 +17,7 @@ public enum ScenarioSize {
         return this == FULL ? fullValue : smallValue;
     }
 
-    Workload createWorkload() {
+    public Workload createWorkload() {
         return Workloads.loadWorkload(choose("forlane", "forlane-minimal"));
     }
 }
