@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.testkit.etcd.EtcdClient;
 import java.util.List;
 import java.util.Map;
 

@@ -13,6 +13,7 @@ import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.etcd.EtcdClient;
 import io.viewstamp.testkit.process.ChildProcesses;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -56,7 +57,7 @@ final class SuiteRun implements AutoCloseable {
         cluster.createNamespace(name, 3);
         this.primary = cluster.findPrimary(name);
         this.namespace = openClient().getNamespace(name);
-        this.etcd = new EtcdClient(primary.getEtcdAddress(), name);
+        this.etcd = EtcdClient.createWithOwnLoop(primary.getEtcdAddress(), name);
         this.probe = new StallProbe(cluster.newClientBuilder().timeout(TIMEOUT), name);
     }
 

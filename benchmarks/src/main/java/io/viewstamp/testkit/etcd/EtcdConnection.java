@@ -2,6 +2,7 @@ package io.viewstamp.testkit.etcd;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -22,37 +23,42 @@ import org.jspecify.annotations.Nullable;
 
 /** A gRPC connection to one etcd endpoint. It retries nothing. Futures and listeners run on its event loop. */
 public final class EtcdConnection implements AutoCloseable {
-    private static final Metadata.Key<String> NAMESPACE_HEADER =
-            Metadata.Key.of("viewstamp-namespace", Metadata.ASCII_STRING_MARSHALLER);
+    static final String NAMESPACE_HEADER = "viewstamp-namespace";
 
     private final EventLoop loop;
     private final ManagedChannel channel;
 
     /** @param endpoint HOST:PORT */
     public EtcdConnection(String endpoint, EventLoop loop) {
-        this(endpoint, endpoint, loop);
+        this(endpoint, loop, _ -> {});
     }
 
-    EtcdConnection(String endpoint, String authority, EventLoop loop) {
+    EtcdConnection(String endpoint, EventLoop loop, Consumer<NettyChannelBuilder> settings) {
         HostAndPort target = HostAndPort.parse(endpoint);
         boolean isEpoll = loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
         this.loop = loop;
-        this.channel = NettyChannelBuilder.forAddress(new InetSocketAddress(target.host(), target.port()))
-                .overrideAuthority(authority)
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(
+                        new InetSocketAddress(target.host(), target.port()))
+                .overrideAuthority(endpoint)
                 .channelType(isEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .eventLoopGroup(loop)
                 .directExecutor()
                 .usePlaintext()
                 .disableRetry()
-                .maxInboundMessageSize(Integer.MAX_VALUE)
-                .build();
+                .maxInboundMessageSize(Integer.MAX_VALUE);
+        settings.accept(builder);
+        this.channel = builder.build();
+    }
+
+    boolean isConnected(boolean requestConnection) {
+        return channel.getState(requestConnection) == ConnectivityState.READY;
     }
 
     /** Returns the metadata that selects {@code namespace} on Viewstamp, or none if that is empty. */
     public static Metadata createHeaders(String namespace) {
         Metadata headers = new Metadata();
         if (!namespace.isEmpty()) {
-            headers.put(NAMESPACE_HEADER, namespace);
+            headers.put(Metadata.Key.of(NAMESPACE_HEADER, Metadata.ASCII_STRING_MARSHALLER), namespace);
         }
         return headers;
     }

@@ -1,12 +1,8 @@
 package io.viewstamp.testkit.etcd;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.testkit.driver.Driver;
@@ -18,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The etcd on the PATH. A namespace is a key prefix. An endpoint is HOST:PORT, or INDEX@HOST:PORT if the namespaces
@@ -74,7 +69,6 @@ public final class EtcdDriver implements Driver {
 
     private static final class EtcdAdmin implements DriverAdmin {
         private final List<List<String>> clusters;
-        private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
 
         EtcdAdmin(List<List<String>> clusters) {
             this.clusters = clusters;
@@ -109,16 +103,11 @@ public final class EtcdDriver implements Driver {
         }
 
         @Override
-        @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the loop's end.
-        public void close() {
-            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        }
+        public void close() {}
 
         private <Q, R> R sendRequest(List<String> cluster, MethodDescriptor<Q, R> method, Q request) {
-            try (EtcdConnection connection = new EtcdConnection(cluster.getFirst(), loops.next())) {
-                return connection
-                        .sendRequest(method, new Metadata(), request, ADMIN_TIMEOUT)
-                        .join();
+            try (EtcdClient client = new EtcdClient(cluster.getFirst(), "")) {
+                return client.callAsync(method, request, ADMIN_TIMEOUT).join();
             }
         }
     }

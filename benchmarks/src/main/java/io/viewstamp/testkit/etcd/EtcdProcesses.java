@@ -1,17 +1,12 @@
 package io.viewstamp.testkit.etcd;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Metadata;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.PeerCluster;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,26 +71,21 @@ final class EtcdProcesses {
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the loop's end.
     private static PeerCluster.Role readRole(String address) {
-        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+
         Etcd.RangeRequest read = Etcd.RangeRequest.newBuilder()
                 .setKey(ByteString.copyFromUtf8("health"))
                 .build();
         Duration timeout = Duration.ofSeconds(2);
-        try (EtcdConnection connection = new EtcdConnection(address, loops.next())) {
-            return connection
-                    .sendRequest(EtcdMethods.RANGE, new Metadata(), read, timeout)
-                    .thenCompose(_ -> connection.sendRequest(
-                            EtcdMethods.STATUS, new Metadata(), Etcd.NoFields.getDefaultInstance(), timeout))
+        try (EtcdClient client = new EtcdClient(address, "")) {
+            return client.callAsync(EtcdMethods.RANGE, read, timeout)
+                    .thenCompose(_ -> client.callAsync(EtcdMethods.STATUS, Etcd.NoFields.getDefaultInstance(), timeout))
                     .thenApply(
                             status -> status.getLeader() == status.getHeader().getMemberId()
                                     ? PeerCluster.Role.LEADER
                                     : PeerCluster.Role.FOLLOWER)
                     .exceptionally(_ -> PeerCluster.Role.NOT_SERVING)
                     .join();
-        } finally {
-            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
     }
 }

@@ -15,10 +15,10 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.testkit.calls.EtcdClient;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.etcd.EtcdClient;
 import io.viewstamp.testkit.scenario.run.Scenario;
 import io.viewstamp.testkit.scenario.run.ScenarioRun;
 import io.viewstamp.testkit.scenario.run.ScenarioSize;
@@ -214,7 +214,8 @@ final class FullNodes implements Scenario {
     }
 
     private static void checkEtcdRefusal(ScenarioRun run) {
-        try (EtcdClient etcd = new EtcdClient(run.cluster.getEtcdEndpoints().getFirst(), NAMESPACES.getFirst())) {
+        try (EtcdClient etcd =
+                EtcdClient.createWithOwnLoop(run.cluster.getEtcdEndpoints().getFirst(), NAMESPACES.getFirst())) {
             Etcd.PutRequest.Builder put =
                     Etcd.PutRequest.newBuilder().setValue(ByteString.copyFrom(new byte[BATCH_BYTES / 4]));
             for (int index = 0; ; index++) {
@@ -275,7 +276,7 @@ final class FullNodes implements Scenario {
                                     .newClientBuilder()
                                     .timeout(READ_TIMEOUT)
                                     .build();
-                            EtcdClient etcd = new EtcdClient(
+                            EtcdClient etcd = EtcdClient.createWithOwnLoop(
                                     liveNodes.get(index % liveNodes.size()).getEtcdAddress(), name)) {
                         for (int round = 0; round < readCount; round++) {
                             // From 1 to 32 MiB.

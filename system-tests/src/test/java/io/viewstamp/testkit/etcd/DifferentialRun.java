@@ -29,8 +29,8 @@ final class DifferentialRun {
 
     private static final Set<String> IDENTITY_FIELDS = Set.of("cluster_id", "member_id", "raft_term");
 
-    private final BlockingEtcdClient etcd;
-    private final BlockingEtcdClient viewstamp;
+    private final EtcdClient etcd;
+    private final EtcdClient viewstamp;
     private final long seed;
     private final SplittableRandom random;
     private final RandomRequests requests;
@@ -38,7 +38,7 @@ final class DifferentialRun {
     private int stepIndex;
     private int eventCount;
 
-    DifferentialRun(BlockingEtcdClient etcd, BlockingEtcdClient viewstamp, long seed) {
+    DifferentialRun(EtcdClient etcd, EtcdClient viewstamp, long seed) {
         this.etcd = etcd;
         this.viewstamp = viewstamp;
         this.seed = seed;
@@ -58,7 +58,7 @@ final class DifferentialRun {
         compareCall(
                 EtcdMethods.PUT,
                 Etcd.PutRequest.newBuilder()
-                        .setKey(BlockingEtcdClient.toBytes("a"))
+                        .setKey(ByteString.copyFromUtf8("a"))
                         .build());
         // Intended difference: a new namespace counts as compacted at its first revision.
         compareCompaction(requests.currentRevision);
@@ -70,8 +70,8 @@ final class DifferentialRun {
     }
 
     private void runRound() {
-        try (BlockingEtcdClient.WatchStream expectedStream = etcd.openWatchStream();
-                BlockingEtcdClient.WatchStream actualStream = viewstamp.openWatchStream()) {
+        try (WatchStream expectedStream = new WatchStream(etcd);
+                WatchStream actualStream = new WatchStream(viewstamp)) {
             WatchLog expected = new WatchLog(expectedStream);
             WatchLog actual = new WatchLog(actualStream);
             for (int step = 0; step < STEPS_PER_ROUND; step++, stepIndex++) {
@@ -151,8 +151,7 @@ final class DifferentialRun {
         return false;
     }
 
-    private <Q, R extends Message> Object observeCall(
-            BlockingEtcdClient client, MethodDescriptor<Q, R> method, Q request) {
+    private <Q, R extends Message> Object observeCall(EtcdClient client, MethodDescriptor<Q, R> method, Q request) {
         try {
             return normalizeResponse(client.call(method, request));
         } catch (StatusRuntimeException e) {
@@ -211,9 +210,9 @@ final class DifferentialRun {
     private static final class WatchLog {
         final Map<Long, List<Object>> entriesByWatch = new TreeMap<>();
         int entryCount;
-        private final BlockingEtcdClient.WatchStream stream;
+        private final WatchStream stream;
 
-        WatchLog(BlockingEtcdClient.WatchStream stream) {
+        WatchLog(WatchStream stream) {
             this.stream = stream;
         }
 

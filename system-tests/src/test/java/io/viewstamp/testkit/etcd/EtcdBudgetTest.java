@@ -1,7 +1,7 @@
 package io.viewstamp.testkit.etcd;
 
-import static io.viewstamp.testkit.etcd.BlockingEtcdClient.TIMEOUT;
-import static io.viewstamp.testkit.etcd.BlockingEtcdClient.toBytes;
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.viewstamp.testkit.etcd.EtcdClient.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,7 +30,6 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
-import io.viewstamp.testkit.etcd.BlockingEtcdClient.WatchStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -53,8 +52,8 @@ class EtcdBudgetTest {
     private static final int LARGE_KEY_COUNT = 5;
     private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[900_000]);
     private static final Etcd.RangeRequest LARGE_RANGE = Etcd.RangeRequest.newBuilder()
-            .setKey(toBytes("large/"))
-            .setRangeEnd(toBytes("large0"))
+            .setKey(copyFromUtf8("large/"))
+            .setRangeEnd(copyFromUtf8("large0"))
             .build();
     private static final String BUFFER_REFUSAL = "node n1 has exhausted its budget of buffer_bytes";
 
@@ -62,7 +61,7 @@ class EtcdBudgetTest {
     private static InetSocketAddress address;
 
     /** Connected before the other clients exhaust a budget. */
-    private static BlockingEtcdClient leaseHolder;
+    private static EtcdClient leaseHolder;
 
     private static Etcd.LeaseId lease;
     private final List<AutoCloseable> clients = new ArrayList<>();
@@ -75,7 +74,7 @@ class EtcdBudgetTest {
                 .addJvmOptions("-XX:TieredStopAtLevel=1"));
         HostAndPort endpoint = HostAndPort.parse(cluster.getEtcdEndpoints().getFirst());
         address = new InetSocketAddress(endpoint.host(), endpoint.port());
-        leaseHolder = new BlockingEtcdClient(endpoint.toString(), "");
+        leaseHolder = new EtcdClient(endpoint.toString(), "");
         lease = Etcd.LeaseId.newBuilder().setId(leaseHolder.grantLease(600)).build();
         for (int index = 0; index < LARGE_KEY_COUNT; index++) {
             leaseHolder.put("large/" + index, LARGE_VALUE);
@@ -100,9 +99,9 @@ class EtcdBudgetTest {
 
     @Test
     void concurrentLargeReadsAndWritesAreAnsweredOrRefused() {
-        BlockingEtcdClient client = connectClient();
+        EtcdClient client = connectClient();
         Etcd.PutRequest put = Etcd.PutRequest.newBuilder()
-                .setKey(toBytes("large/0"))
+                .setKey(copyFromUtf8("large/0"))
                 .setValue(LARGE_VALUE)
                 .build();
         Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
@@ -111,9 +110,9 @@ class EtcdBudgetTest {
                 .build();
         List<CompletableFuture<Status>> calls = new ArrayList<>();
         for (int index = 0; index < 40; index++) {
-            calls.add(client.openStream(EtcdMethods.RANGE, LARGE_RANGE, 1, false));
-            calls.add(client.openStream(EtcdMethods.TXN, txn, 1, false));
-            calls.add(client.openStream(EtcdMethods.PUT, put, 1, false));
+            calls.add(client.startCall(EtcdMethods.RANGE, LARGE_RANGE, 1).status());
+            calls.add(client.startCall(EtcdMethods.TXN, txn, 1).status());
+            calls.add(client.startCall(EtcdMethods.PUT, put, 1).status());
         }
         assertSmallCallsSucceed();
         assertThat(calls)
@@ -126,10 +125,10 @@ class EtcdBudgetTest {
 
     @Test
     void clientsThatDoNotReadAreDisconnectedOnceOthersNeedTheirBuffers() {
-        BlockingEtcdClient stalled = connectClient();
+        EtcdClient stalled = connectClient();
         List<CompletableFuture<Status>> calls = new ArrayList<>();
         Polling.waitUntil("a refusal", TIMEOUT, () -> {
-            calls.add(stalled.openStream(EtcdMethods.RANGE, LARGE_RANGE, 0, false));
+            calls.add(stalled.startCall(EtcdMethods.RANGE, LARGE_RANGE, 0).status());
             return calls.stream().anyMatch(CompletableFuture::isDone);
         });
         assertThat(calls)
@@ -153,12 +152,12 @@ class EtcdBudgetTest {
 
     @Test
     void eventsBeyondTheBudgetReachEveryWatchOnce() {
-        BlockingEtcdClient client = connectClient();
+        EtcdClient client = connectClient();
         List<WatchStream> streams =
-                Stream.generate(client::openWatchStream).limit(30).toList();
+                Stream.generate(() -> new WatchStream(client)).limit(30).toList();
         for (WatchStream stream : streams) {
             stream.createWatch(Etcd.WatchCreateRequest.newBuilder()
-                    .setKey(toBytes("large/0"))
+                    .setKey(copyFromUtf8("large/0"))
                     .setPrevKv(true));
             assertThat(stream.takeResponse().getCreated()).isTrue();
         }
@@ -178,11 +177,11 @@ class EtcdBudgetTest {
 
     @Test
     void watchesAndStreamsBeyondTheBudgetAreRefused() {
-        BlockingEtcdClient client = connectClient();
-        WatchStream stream = client.openWatchStream();
+        EtcdClient client = connectClient();
+        WatchStream stream = new WatchStream(client);
         Etcd.WatchCreateRequest.Builder watch = Etcd.WatchCreateRequest.newBuilder()
-                .setKey(toBytes("k".repeat(4000)))
-                .setRangeEnd(toBytes("l".repeat(4000)));
+                .setKey(copyFromUtf8("k".repeat(4000)))
+                .setRangeEnd(copyFromUtf8("l".repeat(4000)));
         Etcd.WatchResponse response;
         do {
             stream.createWatch(watch);
@@ -192,7 +191,8 @@ class EtcdBudgetTest {
 
         CompletableFuture<Status> last = null;
         for (int index = 0; index < 1000; index++) {
-            last = client.openStream(EtcdMethods.WATCH, Etcd.WatchRequest.getDefaultInstance(), 1, false);
+            last = client.startCall(EtcdMethods.WATCH, Etcd.WatchRequest.getDefaultInstance(), 1)
+                    .status();
         }
         assertThat(last.join().asException()).hasMessageContainingAll("UNAVAILABLE", BUFFER_REFUSAL);
         assertSmallCallsSucceed();
@@ -207,16 +207,16 @@ class EtcdBudgetTest {
                 clients.add(new Socket(address.getAddress(), address.getPort()));
             }
             status = connectClient()
-                    .openStream(EtcdMethods.LEASE_LEASES, Etcd.NoFields.getDefaultInstance(), 1, false)
+                    .startCall(EtcdMethods.LEASE_LEASES, Etcd.NoFields.getDefaultInstance(), 1)
+                    .status()
                     .join();
         }
         assertThat(status.getDescription()).contains("node n1 has exhausted its budget of connections");
         assertSmallCallsSucceed();
     }
 
-    private BlockingEtcdClient connectClient() {
-        BlockingEtcdClient client =
-                new BlockingEtcdClient(cluster.getEtcdEndpoints().getFirst(), "");
+    private EtcdClient connectClient() {
+        EtcdClient client = new EtcdClient(cluster.getEtcdEndpoints().getFirst(), "");
         clients.add(client);
         return client;
     }
@@ -224,7 +224,7 @@ class EtcdBudgetTest {
     private static void assertSmallCallsSucceed() {
         assertThat(leaseHolder.call(EtcdMethods.LEASE_KEEP_ALIVE, lease).getTtlSeconds())
                 .isPositive();
-        assertThat(leaseHolder.put("small", toBytes("value"))).isPositive();
+        assertThat(leaseHolder.put("small", copyFromUtf8("value"))).isPositive();
     }
 
     private static void waitForLargeRange() {
@@ -232,7 +232,7 @@ class EtcdBudgetTest {
                 "a large range",
                 TIMEOUT,
                 () -> leaseHolder
-                        .startCall(EtcdMethods.RANGE, LARGE_RANGE, TIMEOUT)
+                        .callAsync(EtcdMethods.RANGE, LARGE_RANGE, TIMEOUT)
                         .handle((range, error) -> error == null && range.getKvsCount() == LARGE_KEY_COUNT)
                         .join());
     }

@@ -8,6 +8,8 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.driver.Driver;
+import io.viewstamp.testkit.programs.Programs;
+import io.viewstamp.testkit.programs.RunningProgram;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -168,10 +170,10 @@ class EtcdClientsTest {
             cluster.createNamespace(namespace, 3);
             try (Driver.Cluster server =
                             EtcdProcesses.start(new Driver.Layout(1, List.of(), List.of(), logDirectory), 1);
-                    BlockingEtcdClient etcd = new BlockingEtcdClient(
+                    EtcdClient etcd = new EtcdClient(
                             EtcdProcesses.getAddress(server.getEndpoints().getFirst()), "");
-                    BlockingEtcdClient viewstamp =
-                            new BlockingEtcdClient(cluster.getEtcdEndpoints().getFirst(), namespace)) {
+                    EtcdClient viewstamp =
+                            new EtcdClient(cluster.getEtcdEndpoints().getFirst(), namespace)) {
                 DifferentialRun run = new DifferentialRun(etcd, viewstamp, seed);
                 run.runRounds(DIFFERENTIAL_ROUND_COUNT);
                 errors.addAll(run.getErrors());

@@ -1,6 +1,6 @@
 package io.viewstamp.testkit.etcd;
 
-import static io.viewstamp.testkit.etcd.BlockingEtcdClient.toBytes;
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,13 +69,13 @@ class EtcdNamespaceSelectionTest {
     }
 
     private static void putKey(String key, String endpoint, String authority, String namespace) {
-        try (BlockingEtcdClient client = new BlockingEtcdClient(endpoint, authority, namespace)) {
-            client.put(key, toBytes("v"));
+        try (EtcdClient client = new EtcdClient(endpoint, namespace, builder -> builder.overrideAuthority(authority))) {
+            client.put(key, copyFromUtf8("v"));
         }
     }
 
     private static List<String> listClientUrls(String endpoint, String authority, String namespace) {
-        try (BlockingEtcdClient client = new BlockingEtcdClient(endpoint, authority, namespace)) {
+        try (EtcdClient client = new EtcdClient(endpoint, namespace, builder -> builder.overrideAuthority(authority))) {
             return client.call(EtcdMethods.MEMBER_LIST, Etcd.NoFields.getDefaultInstance()).getMembersList().stream()
                     .flatMap(member -> member.getClientUrlsList().stream())
                     .toList();

@@ -1,6 +1,6 @@
 package io.viewstamp.testkit.etcd;
 
-import static io.viewstamp.testkit.etcd.BlockingEtcdClient.toBytes;
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +15,6 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
-import io.viewstamp.testkit.etcd.BlockingEtcdClient.WatchStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -45,7 +44,7 @@ class EtcdProtocolTest {
     private static final Etcd.WatchRequest WATCH_REQUEST =
             Etcd.WatchRequest.newBuilder().setCreate(watchAllKeys()).build();
     private static final Etcd.LeaderRequest OBSERVE_REQUEST =
-            Etcd.LeaderRequest.newBuilder().setName(toBytes("election")).build();
+            Etcd.LeaderRequest.newBuilder().setName(copyFromUtf8("election")).build();
 
     private static LocalCluster cluster;
 
@@ -53,7 +52,7 @@ class EtcdProtocolTest {
     private LocalNode primary;
 
     /** Connected to a backup. */
-    private BlockingEtcdClient client;
+    private EtcdClient client;
 
     private LocalNode clientNode;
 
@@ -78,7 +77,7 @@ class EtcdProtocolTest {
                 .filter(node -> !node.equals(primary))
                 .findFirst()
                 .orElseThrow();
-        client = new BlockingEtcdClient(clientNode.getEtcdAddress(), namespace);
+        client = new EtcdClient(clientNode.getEtcdAddress(), namespace);
     }
 
     @AfterEach
@@ -88,8 +87,9 @@ class EtcdProtocolTest {
 
     @Test
     void rangeBeyondNativePageIsCompleteOrFails() {
-        List<ByteString> keys =
-                IntStream.range(0, 9).mapToObj(index -> toBytes("k" + index)).toList();
+        List<ByteString> keys = IntStream.range(0, 9)
+                .mapToObj(index -> copyFromUtf8("k" + index))
+                .toList();
         keys.forEach(key -> client.put(key.toStringUtf8(), LARGE_VALUE));
         Etcd.RangeRequest all = Etcd.RangeRequest.newBuilder()
                 .setKey(ZERO_BYTE)
@@ -113,7 +113,7 @@ class EtcdProtocolTest {
 
         Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
                 .addSuccess(Etcd.RequestOp.newBuilder()
-                        .setPut(Etcd.PutRequest.newBuilder().setKey(toBytes("new"))))
+                        .setPut(Etcd.PutRequest.newBuilder().setKey(copyFromUtf8("new"))))
                 .addSuccess(Etcd.RequestOp.newBuilder().setRange(all))
                 .build();
         assertThatThrownBy(() -> client.call(EtcdMethods.TXN, txn))
@@ -126,14 +126,15 @@ class EtcdProtocolTest {
     @Test
     void progressSeparatesEarlierFromLaterEvents() {
         int writeCount = 1500;
-        try (WatchStream stream = client.openWatchStream()) {
+        try (WatchStream stream = new WatchStream(client)) {
             List<CompletableFuture<?>> writes = new ArrayList<>();
             long[] nextRevisions = {2, 2, 2};
             long progressRevision = 0;
             int createdCount = 0;
             stream.createWatch(watchAllKeys().setStartRevision(2));
-            stream.createWatch(
-                    Etcd.WatchCreateRequest.newBuilder().setKey(toBytes("k")).setStartRevision(2));
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder()
+                    .setKey(copyFromUtf8("k"))
+                    .setStartRevision(2));
             stream.requestProgress();
             while (progressRevision <= writeCount) {
                 Etcd.WatchResponse response = stream.takeResponse();
@@ -143,7 +144,7 @@ class EtcdProtocolTest {
                     progressRevision = response.getHeader().getRevision();
                     assertThat(Arrays.copyOf(nextRevisions, createdCount)).containsOnly(progressRevision + 1);
                     for (int i = 0; i < 30 && writes.size() < writeCount; i++) {
-                        writes.add(getNativeNamespace().putAsync(toBytes("k"), toBytes("v")));
+                        writes.add(getNativeNamespace().putAsync(copyFromUtf8("k"), copyFromUtf8("v")));
                     }
                     if (writes.size() == writeCount / 2) {
                         stream.createWatch(watchAllKeys().setStartRevision(2).setPrevKv(true));
@@ -160,7 +161,7 @@ class EtcdProtocolTest {
 
     @Test
     void watcherThatStopsReadingGetsEventsThenCompaction() {
-        try (WatchStream stream = client.openWatchStream()) {
+        try (WatchStream stream = new WatchStream(client)) {
             stream.createWatch(watchAllKeys().setFragment(true));
             assertThat(stream.takeResponse().getCreated()).isTrue();
             long lastRevision = 0;
@@ -201,13 +202,13 @@ class EtcdProtocolTest {
         client.call(
                 EtcdMethods.DELETE_RANGE,
                 Etcd.DeleteRangeRequest.newBuilder()
-                        .setKey(toBytes("k"))
-                        .setRangeEnd(toBytes("l"))
+                        .setKey(copyFromUtf8("k"))
+                        .setRangeEnd(copyFromUtf8("l"))
                         .build());
         client.put("later", ZERO_BYTE);
 
         for (boolean acceptsFragments : List.of(false, true)) {
-            try (WatchStream stream = client.openWatchStream()) {
+            try (WatchStream stream = new WatchStream(client)) {
                 stream.createWatch(
                         watchAllKeys().setStartRevision(startRevision).setFragment(acceptsFragments));
                 List<String> receivedKeys = new ArrayList<>();
@@ -229,7 +230,7 @@ class EtcdProtocolTest {
     void largeResponseIsFragmentedAndCancellationIsConfirmed() {
         client.put("a", LARGE_VALUE);
         client.put("b", LARGE_VALUE);
-        try (WatchStream stream = client.openWatchStream()) {
+        try (WatchStream stream = new WatchStream(client)) {
             stream.createWatch(
                     watchAllKeys().setStartRevision(2).setFragment(true).setWatchId(7));
             stream.takeResponse();
@@ -243,16 +244,16 @@ class EtcdProtocolTest {
 
     @Test
     void deletedNamespaceEndsWatchWithCompaction() {
-        try (WatchStream stream = client.openWatchStream()) {
+        try (WatchStream stream = new WatchStream(client)) {
             stream.createWatch(watchAllKeys());
             stream.takeResponse();
             cluster.getAdmin().deleteNamespace(namespace);
             assertThat(stream.takeResponse())
                     .matches(response -> response.getCanceled() && response.getCompactRevision() > 0);
         }
-        assertThatThrownBy(() -> client.put("k", toBytes("v"))).hasMessageContaining("FAILED_PRECONDITION");
+        assertThatThrownBy(() -> client.put("k", copyFromUtf8("v"))).hasMessageContaining("FAILED_PRECONDITION");
         cluster.createNamespace(namespace, 3);
-        assertThat(client.put("k", toBytes("v")))
+        assertThat(client.put("k", copyFromUtf8("v")))
                 .isEqualTo(getNativeNamespace().getInfo().getRevision());
     }
 
@@ -260,16 +261,16 @@ class EtcdProtocolTest {
     void waiterWhoseLeaseEndsOrWhoCancelsNeverGetsLock() {
         client.call(EtcdMethods.LOCK, createLockRequest(client.grantLease(60)));
         long lease = client.grantLease(60);
-        try (BlockingEtcdClient disconnecting = new BlockingEtcdClient(primary.getEtcdAddress(), namespace)) {
+        try (EtcdClient disconnecting = new EtcdClient(primary.getEtcdAddress(), namespace)) {
             CompletableFuture<Etcd.LockResponse> waiter =
-                    disconnecting.startCall(EtcdMethods.LOCK, createLockRequest(lease), BlockingEtcdClient.TIMEOUT);
+                    disconnecting.callAsync(EtcdMethods.LOCK, createLockRequest(lease), EtcdClient.TIMEOUT);
             waitForCandidates(2);
             assertThat(waiter).isNotDone();
         }
         waitForCandidates(1);
 
         CompletableFuture<Etcd.LockResponse> waiter =
-                client.startCall(EtcdMethods.LOCK, createLockRequest(lease), BlockingEtcdClient.TIMEOUT);
+                client.callAsync(EtcdMethods.LOCK, createLockRequest(lease), EtcdClient.TIMEOUT);
         waitForCandidates(2);
         getNativeNamespace().revokeSession(lease);
         assertThatThrownBy(waiter::join).hasMessageContaining("mutex: session is expired");
@@ -280,13 +281,13 @@ class EtcdProtocolTest {
         Etcd.LockResponse held = client.call(EtcdMethods.LOCK, createLockRequest(client.grantLease(60)));
         long lease = client.grantLease(60);
         CompletableFuture<Etcd.LockResponse> waiter =
-                client.startCall(EtcdMethods.LOCK, createLockRequest(lease), BlockingEtcdClient.TIMEOUT);
+                client.callAsync(EtcdMethods.LOCK, createLockRequest(lease), EtcdClient.TIMEOUT);
         waitForCandidates(2);
-        try (WatchStream stream = client.openWatchStream()) {
-            stream.createWatch(Etcd.WatchCreateRequest.newBuilder().setKey(toBytes("k")));
+        try (WatchStream stream = new WatchStream(client)) {
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder().setKey(copyFromUtf8("k")));
             stream.takeResponse();
             primary.kill();
-            long revision = client.put("k", toBytes("v"));
+            long revision = client.put("k", copyFromUtf8("v"));
             assertThat(stream.takeResponse().getEventsList())
                     .map(event -> event.getKv().getModRevision())
                     .containsExactly(revision);
@@ -316,7 +317,7 @@ class EtcdProtocolTest {
         keys.delete("deleted/a");
         keys.put("temporary", "");
         keys.delete("temporary");
-        Polling.waitUntil("an automatic compaction", BlockingEtcdClient.TIMEOUT, () -> {
+        Polling.waitUntil("an automatic compaction", EtcdClient.TIMEOUT, () -> {
             client.put("other", LARGE_VALUE);
             keys.delete("other");
             return keys.getInfo().getCompactRevision() > startRevision + 4;
@@ -341,10 +342,10 @@ class EtcdProtocolTest {
     }
 
     private List<String> resumeWatch(String key, String rangeEnd, long startRevision, int eventCount) {
-        try (WatchStream stream = client.openWatchStream()) {
+        try (WatchStream stream = new WatchStream(client)) {
             stream.createWatch(Etcd.WatchCreateRequest.newBuilder()
-                    .setKey(toBytes(key))
-                    .setRangeEnd(toBytes(rangeEnd))
+                    .setKey(copyFromUtf8(key))
+                    .setRangeEnd(copyFromUtf8(rangeEnd))
                     .setStartRevision(startRevision));
             assertThat(stream.takeResponse().getCreated()).isTrue();
             List<String> events = new ArrayList<>();
@@ -366,15 +367,20 @@ class EtcdProtocolTest {
         client.call(EtcdMethods.LOCK, createLockRequest(client.grantLease(60)));
         long lease = client.grantLease(60);
         List<CompletableFuture<Status>> calls = List.of(
-                client.openStream(EtcdMethods.WATCH, WATCH_REQUEST, 9, false),
-                client.openStream(EtcdMethods.WATCH, WATCH_REQUEST, 9, true),
-                client.openStream(EtcdMethods.OBSERVE, OBSERVE_REQUEST, 1, true),
-                client.openStream(
-                        EtcdMethods.LEASE_KEEP_ALIVE,
-                        Etcd.LeaseId.newBuilder().setId(lease).build(),
-                        1,
-                        true),
-                client.openStream(EtcdMethods.LOCK, createLockRequest(lease), 1, false));
+                client.startCall(EtcdMethods.WATCH, WATCH_REQUEST, 9).status(),
+                client.withLeaderRequired()
+                        .startCall(EtcdMethods.WATCH, WATCH_REQUEST, 9)
+                        .status(),
+                client.withLeaderRequired()
+                        .startCall(EtcdMethods.OBSERVE, OBSERVE_REQUEST, 1)
+                        .status(),
+                client.withLeaderRequired()
+                        .startCall(
+                                EtcdMethods.LEASE_KEEP_ALIVE,
+                                Etcd.LeaseId.newBuilder().setId(lease).build(),
+                                1)
+                        .status(),
+                client.startCall(EtcdMethods.LOCK, createLockRequest(lease), 1).status());
         waitForCandidates(2);
         try {
             clientNode.terminate();
@@ -395,11 +401,12 @@ class EtcdProtocolTest {
             cluster.getAdmin().backupNamespace(namespace, output, _ -> {});
         }
         cluster.getAdmin().restoreNamespace("restored", 3, file, _ -> {});
-        try (BlockingEtcdClient restored = new BlockingEtcdClient(clientNode.getEtcdAddress(), "restored")) {
-            CompletableFuture<Status> lock = restored.openStream(EtcdMethods.LOCK, createLockRequest(0), 1, false);
-            restored.put("k", toBytes("v"));
+        try (EtcdClient restored = new EtcdClient(clientNode.getEtcdAddress(), "restored")) {
+            CompletableFuture<Status> lock = restored.startCall(EtcdMethods.LOCK, createLockRequest(0), 1)
+                    .status();
+            restored.put("k", copyFromUtf8("v"));
             assertThatThrownBy(
-                            restored.startCall(
+                            restored.callAsync(
                                     EtcdMethods.LEASE_GRANT,
                                     Etcd.LeaseGrantRequest.getDefaultInstance(),
                                     Duration.ofSeconds(3))::join)
@@ -413,29 +420,33 @@ class EtcdProtocolTest {
         List<LocalNode> backups = cluster.getNodes().stream()
                 .filter(node -> !node.equals(primary))
                 .toList();
-        try (BlockingEtcdClient minority = new BlockingEtcdClient(primary.getEtcdAddress(), namespace);
-                WatchStream stream = minority.openWatchStreamRequiringLeader()) {
-            minority.put("k", toBytes("old"));
+        try (EtcdClient minority = new EtcdClient(primary.getEtcdAddress(), namespace);
+                WatchStream stream = new WatchStream(minority.withLeaderRequired())) {
+            minority.put("k", copyFromUtf8("old"));
             stream.createWatch(watchAllKeys().setProgressNotify(true));
             stream.takeResponse();
             Etcd.LeaseId lease =
                     Etcd.LeaseId.newBuilder().setId(minority.grantLease(60)).build();
             List<CompletableFuture<Status>> streamsRequiringLeader = List.of(
-                    minority.openStream(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1, true),
-                    minority.openStream(EtcdMethods.OBSERVE, OBSERVE_REQUEST, 1, true));
+                    minority.withLeaderRequired()
+                            .startCall(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1)
+                            .status(),
+                    minority.withLeaderRequired()
+                            .startCall(EtcdMethods.OBSERVE, OBSERVE_REQUEST, 1)
+                            .status());
             backups.forEach(LocalNode::pause);
             List<CompletableFuture<Status>> otherStreams = List.of(
-                    minority.openStream(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1, false),
-                    minority.openStream(EtcdMethods.WATCH, WATCH_REQUEST, 1, false));
-            CompletableFuture<?> write = minority.startCall(
+                    minority.startCall(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1).status(),
+                    minority.startCall(EtcdMethods.WATCH, WATCH_REQUEST, 1).status());
+            CompletableFuture<?> write = minority.callAsync(
                     EtcdMethods.PUT,
                     Etcd.PutRequest.newBuilder()
-                            .setKey(toBytes("k"))
-                            .setValue(toBytes("new"))
+                            .setKey(copyFromUtf8("k"))
+                            .setValue(copyFromUtf8("new"))
                             .build(),
-                    BlockingEtcdClient.TIMEOUT);
+                    EtcdClient.TIMEOUT);
             Etcd.RangeRequest read = Etcd.RangeRequest.newBuilder()
-                    .setKey(toBytes("k"))
+                    .setKey(copyFromUtf8("k"))
                     .setSerializable(true)
                     .build();
             assertThatThrownBy(() -> minority.call(EtcdMethods.RANGE, read))
@@ -457,7 +468,7 @@ class EtcdProtocolTest {
             cluster.waitUntilHealthy();
             if (writeStatus.getCode() == Status.Code.UNAVAILABLE) {
                 assertThat(minority.call(EtcdMethods.RANGE, read).getKvs(0).getValue())
-                        .isEqualTo(toBytes("old"));
+                        .isEqualTo(copyFromUtf8("old"));
             } else {
                 assertThat(writeStatus.getCode()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
             }
@@ -473,13 +484,13 @@ class EtcdProtocolTest {
     private void waitForCandidates(int count) {
         Polling.waitUntil(
                 count + " candidates",
-                BlockingEtcdClient.TIMEOUT,
+                EtcdClient.TIMEOUT,
                 () -> getNativeNamespace().list("lock/").entries().size() == count);
     }
 
     private static Etcd.LockRequest createLockRequest(long lease) {
         return Etcd.LockRequest.newBuilder()
-                .setName(toBytes("lock"))
+                .setName(copyFromUtf8("lock"))
                 .setLease(lease)
                 .build();
     }

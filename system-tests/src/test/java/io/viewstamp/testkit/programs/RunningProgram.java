@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.etcd;
+package io.viewstamp.testkit.programs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,14 +14,14 @@ import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** An external program, and everything that it has printed. */
-final class RunningProgram implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofMinutes(2);
+public final class RunningProgram implements AutoCloseable {
+    public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final Process process;
     private final List<String> lines = new CopyOnWriteArrayList<>();
     private final Thread reader;
 
-    RunningProgram(List<String> command) {
+    public RunningProgram(List<String> command) {
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         // gRPC clients would send even loopback connections to a configured proxy.
         builder.environment()
@@ -40,42 +40,42 @@ final class RunningProgram implements AutoCloseable {
         });
     }
 
-    String getOutput() {
+    public String getOutput() {
         return String.join("\n", lines);
     }
 
-    RunningProgram sendInput(String text) throws IOException {
+    public RunningProgram sendInput(String text) throws IOException {
         try (OutputStream input = process.getOutputStream()) {
             input.write(text.getBytes(UTF_8));
         }
         return this;
     }
 
-    void waitForOutput(String text) {
+    public void waitForOutput(String text) {
         Polling.waitUntil(
                 () -> "'" + text + "' in:\n" + getOutput(),
                 TIMEOUT,
                 () -> getOutput().contains(text));
     }
 
-    int waitForExit() {
+    public int waitForExit() {
         Polling.waitUntil(
                 () -> "the exit after:\n" + getOutput(), TIMEOUT, () -> !reader.isAlive() && !process.isAlive());
         return process.exitValue();
     }
 
     /** Returns the output of a program that must exit with 0. */
-    String waitForSuccess() {
+    public String waitForSuccess() {
         assertThat(waitForExit()).as(this::getOutput).isZero();
         return getOutput();
     }
 
     /** Sends SIGTERM. */
-    void terminate() {
+    public void terminate() {
         process.toHandle().destroy();
     }
 
-    void kill() {
+    public void kill() {
         process.toHandle().destroyForcibly();
         waitForExit();
     }

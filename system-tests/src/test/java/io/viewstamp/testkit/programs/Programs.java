@@ -1,4 +1,4 @@
-package io.viewstamp.testkit.etcd;
+package io.viewstamp.testkit.programs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,27 +9,27 @@ import org.junit.jupiter.api.Assumptions;
 
 /** Finds the external programs of these tests. Without one, a test is skipped, or fails if CI=true. */
 public final class Programs {
-    static final Path EXAMPLES = Path.of("../examples").toAbsolutePath().normalize();
+    public static final Path EXAMPLES = Path.of("../examples").toAbsolutePath().normalize();
 
     /** Debian's packages are installed for this interpreter, which need not be the first on the PATH. */
     private static final List<String> PYTHON_CANDIDATES = List.of("python3", "/usr/bin/python3");
 
     private Programs() {}
 
-    static boolean hasEtcdctl() {
+    public static boolean hasEtcdctl() {
         return succeeds("etcdctl", "version");
     }
 
-    static void requireEtcdctl() {
+    public static void requireEtcdctl() {
         require(hasEtcdctl(), "etcdctl is absent: apt install etcd-client");
     }
 
-    static void requireEtcd() {
+    public static void requireEtcd() {
         require(succeeds("etcd", "--version"), "etcd is absent: apt install etcd-server");
     }
 
     /** Returns an interpreter that has python-etcd3. */
-    static String requirePython() {
+    public static String requirePython() {
         Optional<String> python = PYTHON_CANDIDATES.stream()
                 .filter(name -> succeeds(name, "-c", "import etcd3"))
                 .findFirst();
@@ -37,10 +37,14 @@ public final class Programs {
         return python.orElseThrow();
     }
 
-    static void requireNode() {
+    public static void requireNode() {
         require(
                 succeeds("node", "-e", "require('etcd3')"),
                 "Node.js or the package etcd3 is absent: npm ci --prefix examples/node");
+    }
+
+    public static void requirePromtool() {
+        require(succeeds("promtool", "--version"), "promtool is absent: apt install prometheus");
     }
 
     public static void requireInterpreters() {
