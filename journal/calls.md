@@ -3,7 +3,7 @@
 `bench calls` times every kind of call at a usual size and at ten times that size. A second client reads one key every
 millisecond, and its longest wait is the *stall*. Figures are from an 8-core AMD EPYC VM that ran the three nodes and
 the benchmark, at the larger size. Old and new ran alternately; each cell lists every run. The current figures are in
-[docs/performance.md](../docs/performance.md#single-calls).
+[earlier-figures.md](earlier-figures.md#single-calls).
 
 The first run found no wrong answer. Three calls grew faster than their work (paging at a past revision, etcd's
 candidate queue, etcd's whole range), and three stalled the loop for 140 ms to 1.9 s (that queue, mass expiry, watch bursts).

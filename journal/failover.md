@@ -1,7 +1,7 @@
 # Failover under full load
 
 **Problem.** With `forlane` on one 32-core machine, the p99 of the operations of 25 groups in the 5 s after their primary's node fails
-should be 100 ms after a kill and 500 ms after a pause. It was 2.1 s for both. `docs/performance.md` has the current figures, which
+should be 100 ms after a kill and 500 ms after a pause. It was 2.1 s for both. [earlier-figures.md](earlier-figures.md) has the current figures, which
 still miss both targets.
 
 ## Where the time goes

@@ -5,7 +5,7 @@ on an idle machine too.
 
 **Result.** It holds 145,000 ops/s without a failed operation. The first round below got it there, at a read p99 of 650 ms. The
 [second round](#second-round-scheduling) cut that to tens of milliseconds. **The latency targets (p99 5 ms and 15 ms) are still missed,**
-because the machine is saturated; `docs/performance.md` has the current figures.
+because the machine is saturated; [earlier-figures.md](earlier-figures.md) has the current figures.
 
 ## First round
 

@@ -109,7 +109,7 @@ capacity-single zookeeper rc=1 53s cap=55543 sat=52126 core=4344 srv=8.029 gen=9
 The same method at 9561d9b, with the [majority search](capacity.md#the-search), which was also copied into `baseline`, and with
 ZooKeeper read through its followers. A JVM touched 100 GB of the VM's memory first. The VM's CPUs waited 12, 2 and 3 s during
 the baseline runs of about 90 s, and 192, 33 and 26 s during the rounds of about 490 s. No step had an error, and no run a view
-change or a violation. [docs/performance.md](../docs/performance.md) has the medians.
+change or a violation. [earlier-figures.md](earlier-figures.md) has the medians.
 
 Against `baseline`, the rate at p99 10 ms was 4.3, 3.8 and 5.9 times as high. The saturated rate was 1.01, 1.10 and 1.16 times
 as high, but the ranges overlap, so that gain is not established.

@@ -96,7 +96,7 @@ follow the lengths of the logs, so compare only within a row.
 
 I expected prefetching to save the round trips at the end. But the fetched entries stayed in the young generation, and the collector's time rose from
 0.2-0.4 s to 0.7-1.5 s. The kept change saves no work: the largest replica gains 1.3 s, smaller ones finish later, and the node as a whole takes as long.
-`docs/performance.md` has whole runs. **Not tried:** a fresh checkpoint at the source, and direct I/O for received checkpoints.
+[earlier-figures.md](earlier-figures.md) has whole runs. **Not tried:** a fresh checkpoint at the source, and direct I/O for received checkpoints.
 
 In three whole runs at c04b989, the wipe took 1.8-2.6 s from the node's first connection and raised the group's p99 2.0-2.7 times. One run at 34dcaea, on another VM,
 met both targets, although the recovery itself had not changed.

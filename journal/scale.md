@@ -6,7 +6,7 @@ times the generators aborted. The cause was not known.
 **Result.** The bottleneck is the VMs' packet rate, and the collapse past it was the client's own feedback. Four times the load now runs
 without a failed operation or an expired session.
 **Ten times the load is still missed, and with one client per worker and default settings, 60 nodes still collapse.**
-[docs/performance.md](../docs/performance.md#scale) has the current figures.
+[earlier-figures.md](earlier-figures.md#scale) has the current figures.
 
 Every figure is one run, on VMs whose processors differ by up to a factor of 2, so only large differences mean anything.
 
