@@ -41,20 +41,20 @@ final class CallRouter extends HandlerRegistry {
         }
 
         addMethod(
-                EtcdMethods.RANGE,
+                ChunkMarshaller.allowChunks(EtcdMethods.RANGE),
                 Priority.SHORT_CALL,
                 _ -> Access.READ,
                 (call, keyspace, _) -> new UnaryHandler<>(
                         call,
                         keyspace,
                         _ -> Access.READ,
-                        (view, range) -> KeyCalls.readRange(view, range, call::reserveResponse)));
+                        (view, range) -> new RangeCall(view, range, call::reserveResponse).readRange()));
         addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
         addUnary(EtcdMethods.DELETE_RANGE, _ -> Access.WRITE, KeyCalls::deleteRange);
         addUnary(EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, KeyCalls::executeTxn);
         addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
         addMethod(
-                ChunkMarshaller.WATCH_METHOD,
+                ChunkMarshaller.allowChunks(EtcdMethods.WATCH),
                 Priority.LONG_CALL,
                 _ -> Access.READ,
                 (call, keyspace, _) -> new WatchHandler(call, keyspace));

@@ -1,35 +1,46 @@
 package io.viewstamp.etcd;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.MethodDescriptor;
-import io.viewstamp.etcd.proto.Etcd;
 import java.io.InputStream;
 import java.util.List;
 
-/** Writes encoded events behind a watch response. Protobuf parses concatenated messages as one. */
-final class ChunkMarshaller implements MethodDescriptor.Marshaller<Etcd.WatchResponse> {
-    static final MethodDescriptor<Etcd.WatchRequest, Etcd.WatchResponse> WATCH_METHOD = EtcdMethods.WATCH.toBuilder()
-            .setResponseMarshaller(new ChunkMarshaller())
-            .build();
-
+/** Writes encoded events or keys behind a response. Protobuf parses concatenated messages as one. */
+final class ChunkMarshaller<R extends Message> implements MethodDescriptor.Marshaller<R> {
     /** Carries the chunks to the marshaller, and is never sent. */
     private static final int CHUNKS_FIELD_NUMBER = 10_000;
 
-    private ChunkMarshaller() {}
+    private final MethodDescriptor.Marshaller<R> delegate;
 
-    static Etcd.WatchResponse.Builder attachChunks(Etcd.WatchResponse.Builder response, List<ByteString> chunks) {
+    private ChunkMarshaller(MethodDescriptor.Marshaller<R> delegate) {
+        this.delegate = delegate;
+    }
+
+    /** Returns a copy of {@code method} whose responses may have the unknown fields of {@link #wrapChunks}. */
+    static <Q, R extends Message> MethodDescriptor<Q, R> allowChunks(MethodDescriptor<Q, R> method) {
+        return method.toBuilder()
+                .setResponseMarshaller(new ChunkMarshaller<>(method.getResponseMarshaller()))
+                .build();
+    }
+
+    /** Each of {@code chunks} is an encoded message of the response's type. */
+    static UnknownFieldSet wrapChunks(List<ByteString> chunks) {
+        if (chunks.isEmpty()) {
+            return UnknownFieldSet.getDefaultInstance();
+        }
         UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
         chunks.forEach(field::addLengthDelimited);
-        return response.setUnknownFields(UnknownFieldSet.newBuilder()
+        return UnknownFieldSet.newBuilder()
                 .addField(CHUNKS_FIELD_NUMBER, field.build())
-                .build());
+                .build();
     }
 
     @Override
-    public InputStream stream(Etcd.WatchResponse response) {
+    public InputStream stream(R response) {
         if (!response.getUnknownFields().hasField(CHUNKS_FIELD_NUMBER)) {
-            return EtcdMethods.WATCH.streamResponse(response);
+            return delegate.stream(response);
         }
         List<ByteString> chunks =
                 response.getUnknownFields().getField(CHUNKS_FIELD_NUMBER).getLengthDelimitedList();
@@ -42,7 +53,7 @@ final class ChunkMarshaller implements MethodDescriptor.Marshaller<Etcd.WatchRes
     }
 
     @Override
-    public Etcd.WatchResponse parse(InputStream stream) {
-        return EtcdMethods.WATCH.parseResponse(stream);
+    public R parse(InputStream stream) {
+        return delegate.parse(stream);
     }
 }

@@ -300,7 +300,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         } else {
             for (List<ByteString> chunks :
                     isSplit ? batch.chunks().stream().map(List::of).toList() : List.of(batch.chunks())) {
-                fragments.add(ChunkMarshaller.attachChunks(stream.createResponse(id, revision), chunks));
+                fragments.add(stream.createResponse(id, revision).setUnknownFields(ChunkMarshaller.wrapChunks(chunks)));
             }
         }
         for (int index = 0; index < fragments.size(); index++) {

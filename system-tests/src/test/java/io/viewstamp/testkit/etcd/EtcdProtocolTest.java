@@ -124,6 +124,44 @@ class EtcdProtocolTest {
     }
 
     @Test
+    void rangeOfManySmallKeysRespectsItsLimitAtEachPageBoundary() {
+        int pageKeyCount = 4096;
+        List<ByteString> keys = IntStream.range(0, 2 * pageKeyCount + 8)
+                .mapToObj(index -> toBytes("k" + (10_000 + index)))
+                .toList();
+        for (int index = 0; index < keys.size(); index += 100) {
+            Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+            keys.subList(index, index + 100)
+                    .forEach(key ->
+                            txn.addSuccessBuilder().getPutBuilder().setKey(key).setValue(key));
+            client.call(EtcdMethods.TXN, txn.build());
+        }
+
+        for (int limit : List.of(0, pageKeyCount, pageKeyCount + 1, 2 * pageKeyCount, keys.size(), keys.size() + 1)) {
+            for (boolean isDescending : List.of(false, true)) {
+                Etcd.RangeResponse range = client.call(
+                        EtcdMethods.RANGE,
+                        Etcd.RangeRequest.newBuilder()
+                                .setKey(ZERO_BYTE)
+                                .setRangeEnd(ZERO_BYTE)
+                                .setLimit(limit)
+                                .setSortOrder(
+                                        isDescending
+                                                ? Etcd.RangeRequest.SortOrder.DESCEND
+                                                : Etcd.RangeRequest.SortOrder.ASCEND)
+                                .build());
+                int expectedCount = limit == 0 ? keys.size() : Math.min(limit, keys.size());
+                assertThat(range.getKvsList())
+                        .map(Etcd.KeyValue::getValue)
+                        .isEqualTo((isDescending ? keys.reversed() : keys).subList(0, expectedCount));
+                assertThat(range.getMore()).isEqualTo(expectedCount < keys.size());
+                assertThat(range.getCount()).isEqualTo(keys.size());
+                assertThat(range.getUnknownFields().asMap()).isEmpty();
+            }
+        }
+    }
+
+    @Test
     void progressSeparatesEarlierFromLaterEvents() {
         int writeCount = 1500;
         try (WatchStream stream = new WatchStream(client)) {
