@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Defers balancing while workers keep joining, so that a cold start grants each shard at most twice: to one of the
- * first workers, and to its final one.
+ * first workers, and to its final one. Spreads a large change over several log entries, so that none holds the event loop.
  */
 final class JoinBatch {
     private static final long MIN_QUIET_MILLIS = 100;
@@ -18,6 +18,14 @@ final class JoinBatch {
     private static final long MAX_ASSIGNMENT_DELAY_MILLIS = 500;
 
     private static final long MAX_BALANCING_DELAY_MILLIS = 120_000;
+
+    /** Higher than {@link #MAX_MOVES_PER_ENTRY}, because these shards have no owner while they wait. */
+    static final int MAX_ASSIGNMENTS_PER_ENTRY = 4096;
+
+    /** Also bounds the burst of resignations, in which each released shard waits for those before it. */
+    static final int MAX_MOVES_PER_ENTRY = 1024;
+
+    private static final long CONTINUATION_DELAY_MILLIS = 1;
 
     private final ManagedShardSet shardSet;
     private final LoggedTimers timers;
@@ -60,17 +68,27 @@ final class JoinBatch {
         newWorkers.remove(worker);
     }
 
-    /** Runs the steps of the assignment that are not deferred. */
+    /** Runs the steps of the assignment that are not deferred, and restarts the timer of one that reaches its limit. */
     void updateAssignment() {
-        ShardAssignment assignment = shardSet.assignment;
-        if (assignmentTimer == null) {
-            assignment.assignFreeShards();
+        if (assignmentTimer == null
+                && shardSet.assignment.assignFreeShards(MAX_ASSIGNMENTS_PER_ENTRY) == MAX_ASSIGNMENTS_PER_ENTRY) {
+            assignmentTimer = timers.start(CONTINUATION_DELAY_MILLIS, this::endAssignmentDelay);
         }
-        if (quietTimer == null) {
-            assignment.balance();
-            newWorkers.forEach(assignment::applyPreference);
-            newWorkers.clear();
+        if (assignmentTimer == null && quietTimer == null && !tryCompleteBalancing()) {
+            quietTimer = timers.start(CONTINUATION_DELAY_MILLIS, this::endBatch);
         }
+    }
+
+    private boolean tryCompleteBalancing() {
+        for (int stepCount = 0; stepCount < MAX_MOVES_PER_ENTRY; stepCount++) {
+            if (!shardSet.assignment.improveBalance()) {
+                if (newWorkers.isEmpty()) {
+                    return true;
+                }
+                shardSet.assignment.applyPreference(newWorkers.removeFirst());
+            }
+        }
+        return false;
     }
 
     private void endAssignmentDelay() {

@@ -146,41 +146,45 @@ final class ShardAssignment {
         });
     }
 
-    /** Gives each shard without an assignee to the least loaded worker that has room for it. */
-    void assignFreeShards() {
-        assignShards(unassignedFailedIndexes, Worker.Availability.PROBATION);
+    /**
+     * Gives each shard without an assignee to the least loaded worker that has room for it. Returns the number of assigned
+     * shards, which is at most {@code maxCount}.
+     */
+    int assignFreeShards(int maxCount) {
+        int count = assignShards(unassignedFailedIndexes, Worker.Availability.PROBATION, maxCount);
         // One shard that fails everywhere makes all workers back off, and must not leave the others unowned.
-        assignShards(unassignedIndexes, Worker.Availability.BACKING_OFF);
+        return count + assignShards(unassignedIndexes, Worker.Availability.BACKING_OFF, maxCount - count);
     }
 
     /** Starts with the highest indexes, which the fewest workers accept. */
-    private void assignShards(NavigableSet<Integer> indexes, Worker.Availability minAvailability) {
+    private int assignShards(NavigableSet<Integer> indexes, Worker.Availability minAvailability, int maxCount) {
+        int count = 0;
         for (int indexLimit : ranking.getAcceptedShardCounts().reversed()) {
-            for (Integer index = indexes.lower(indexLimit); index != null; index = indexes.lower(index)) {
+            for (Integer index = indexes.lower(indexLimit);
+                    index != null && count < maxCount;
+                    index = indexes.lower(index)) {
                 Worker receiver = ranking.findReceiver(index, minAvailability);
                 if (receiver == null) {
                     break;
                 }
                 assign(shards.get(index), receiver);
+                count++;
             }
         }
+        return count;
     }
 
-    /** Moves shards until no move makes the spread more even. Each move lowers a bounded sum, so this ends. */
-    void balance() {
-        boolean hasMoved = true;
-        while (hasMoved) {
-            hasMoved = false;
-            for (int indexLimit : ranking.getAcceptedShardCounts()) {
-                Worker receiver = ranking.findReceiver(indexLimit - 1, Worker.Availability.AVAILABLE);
-                if (receiver != null && tryBalancingMove(receiver)) {
-                    // The donor may now have room for a shard that the receiver does not accept.
-                    assignFreeShards();
-                    hasMoved = true;
-                    break;
-                }
+    /** Moves one shard if that makes the spread more even. Each move lowers a bounded sum, so repeated calls end with false. */
+    boolean improveBalance() {
+        for (int indexLimit : ranking.getAcceptedShardCounts()) {
+            Worker receiver = ranking.findReceiver(indexLimit - 1, Worker.Availability.AVAILABLE);
+            if (receiver != null && tryBalancingMove(receiver)) {
+                // The donor may now have room for a shard that the receiver does not accept.
+                assignFreeShards(1);
+                return true;
             }
         }
+        return false;
     }
 
     private boolean tryBalancingMove(Worker receiver) {

@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.FailureCode;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,30 @@ class ShardDeployTest {
         fleet.join(fleet.createJoin("w0"));
         fleet.runFor(120);
         assertThat(fleet.getLoads()).containsExactly(12);
+    }
+
+    @Test
+    void largeChangeTakesSeveralEntriesAndContinuesAfterAFailover() throws IOException {
+        int shardCount = 2 * JoinBatch.MAX_ASSIGNMENTS_PER_ENTRY + 2;
+        TestFleet large = new TestFleet(shardCount);
+        TestFleet.Member first = large.start(1).getFirst();
+
+        assertThat(first.grants.values().stream()
+                        .collect(groupingBy(Grant::getToken, TreeMap::new, counting()))
+                        .values())
+                .map(Long::intValue)
+                .containsExactly(JoinBatch.MAX_ASSIGNMENTS_PER_ENTRY, JoinBatch.MAX_ASSIGNMENTS_PER_ENTRY, 2);
+
+        large.join(large.createJoin("w1"));
+        for (int count = 0; count < TestFleet.BATCH_MILLIS && large.grantCount == shardCount; count++) {
+            large.runFor(1);
+        }
+        assertThat(large.grantCount).isEqualTo(shardCount + JoinBatch.MAX_MOVES_PER_ENTRY);
+
+        large.failOverToRestoredReplica();
+        large.runFor(TestFleet.BATCH_MILLIS);
+        assertThat(large.getLoads()).containsExactly(shardCount / 2, shardCount / 2);
+        assertThat(large.grantCount).isEqualTo(shardCount + shardCount / 2);
     }
 
     enum Deploy {
