@@ -53,6 +53,10 @@ class BenchTest {
                 .isPositive()
                 .isGreaterThanOrEqualTo(result.at("/deploy/shard_count").asInt());
         assertThat(result.at("/deploy/unowned_max_ms").asDouble()).isFinite();
+        assertThat(result.at("/deploy/unowned_before_failure_p99_ms").asDouble())
+                .isPositive()
+                .isLessThanOrEqualTo(result.at("/deploy/unowned_max_ms").asDouble());
+        assertThat(result.at("/deploy/slowest_handoff_stages_ms")).isNotEmpty();
         assertThat(result.at("/deploy/errors")).isEmpty();
         Set<String> elections = new HashSet<>();
         CompactHistory.openDirectory(directory.resolve("history"))

@@ -36,7 +36,7 @@ final class FaultReport {
         switch (episode.fault()) {
             case KILL, PAUSE, PARTITION -> addFailover(stageReporter);
             case DEPLOY -> {
-                addShardMovement();
+                addShardMovement(stageReporter);
                 addFailover(stageReporter);
             }
             case ROLLING_RESTART, RESTART_ALL -> {}
@@ -54,7 +54,7 @@ final class FaultReport {
         report.addReport(name, figures).addSummary("%s%s", name, summary);
     }
 
-    private void addShardMovement() {
+    private void addShardMovement(@Nullable StageReporter stageReporter) {
         ShardMovement movement =
                 ShardMovement.measure(run.openHistory(), times.startNanos(), episode.endNanos(), times.faultNanos());
         addCount(
@@ -67,6 +67,27 @@ final class FaultReport {
         addCount("moved_shard_count", "moved", movement.getMovedShardCount());
         addFigure("unowned_p99_ms", "unowned", movement.getUnownedTimes().getPercentileMillis(99));
         figures.addLatencies("unowned", movement.getUnownedTimes());
+        if (stageReporter != null) {
+            summary.append(stageReporter.reportHandoffStages(
+                    new StageAttribution.Selection(times.startNanos(), episode.endNanos(), episode.placements(), false),
+                    movement.listSlowestHandoffs(),
+                    figures));
+        }
+        addFigure(
+                "unowned_before_failure_p99_ms",
+                "before",
+                movement.getUnownedTimesBetween(times.startNanos(), times.faultNanos())
+                        .getPercentileMillis(99));
+        addFigure(
+                "unowned_in_return_p99_ms",
+                "in_return",
+                movement.getUnownedTimesBetween(times.returnNanos(), times.healthyNanos())
+                        .getPercentileMillis(99));
+        addFigure(
+                "unowned_after_return_p99_ms",
+                "after",
+                movement.getUnownedTimesBetween(times.healthyNanos(), episode.endNanos())
+                        .getPercentileMillis(99));
         addFigure(
                 "failover_unowned_max_ms",
                 "unowned_in_failover",

@@ -1,11 +1,13 @@
 package io.viewstamp.testkit.bench;
 
 import io.viewstamp.testkit.driver.Driver;
+import io.viewstamp.testkit.history.Operation;
 import io.viewstamp.testkit.load.LoadRun;
 import io.viewstamp.testkit.stages.Stage;
 import io.viewstamp.testkit.stages.StageAttribution;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -26,10 +28,25 @@ final class StageReporter {
 
     /** Adds fields to {@code figures}, and returns the stages with at least 5% of the time, for the summary. */
     String reportStages(StageAttribution.Selection selection, Report figures) {
+        String summary = addStages("slowest_stages_ms", getAttribution().computeMeanMillis(selection), figures);
+        figures.addReport("node_pauses", describePauses(getAttribution().summarizeNodePauses(selection)))
+                .addReport("generator_pauses", describePauses(getAttribution().summarizeGeneratorPauses(selection)));
+        return summary;
+    }
+
+    /** Like {@link #reportStages}, for {@code handoffs} within {@code selection}. */
+    String reportHandoffStages(StageAttribution.Selection selection, List<Operation> handoffs, Report figures) {
+        return addStages("slowest_handoff_stages_ms", getAttribution().computeMeanMillis(selection, handoffs), figures);
+    }
+
+    private StageAttribution getAttribution() {
         if (attribution == null) {
             attribution = new StageAttribution(run, cluster.getServers(), logDirectory);
         }
-        Map<Stage, Double> meanMillis = attribution.computeMeanMillis(selection);
+        return attribution;
+    }
+
+    private static String addStages(String field, Map<Stage, Double> meanMillis, Report figures) {
         double totalMillis = meanMillis.values().stream().reduce(0.0, Double::sum);
         Report stages = new Report();
         StringJoiner summary = new StringJoiner(" ", " [", "]");
@@ -40,9 +57,7 @@ final class StageReporter {
                 summary.add(name + "=" + Report.formatShort(millis));
             }
         });
-        figures.addReport("slowest_stages_ms", stages)
-                .addReport("node_pauses", describePauses(attribution.summarizeNodePauses(selection)))
-                .addReport("generator_pauses", describePauses(attribution.summarizeGeneratorPauses(selection)));
+        figures.addReport(field, stages);
         return summary.toString();
     }
 

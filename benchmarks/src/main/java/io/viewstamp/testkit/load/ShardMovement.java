@@ -1,9 +1,14 @@
 package io.viewstamp.testkit.load;
 
+import io.viewstamp.testkit.history.Call;
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.history.Operation;
+import io.viewstamp.testkit.history.Outcome;
 import io.viewstamp.testkit.workload.NamespacePlan;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 
 /** The grants in shard sets during a time window. */
 public final class ShardMovement {
@@ -12,6 +17,7 @@ public final class ShardMovement {
     private final long failureNanos;
     private final LatencyDistribution unownedTimes = new LatencyDistribution();
     private final LatencyDistribution unownedTimesInFailover = new LatencyDistribution();
+    private final List<Operation> handoffs = new ArrayList<>();
     private int movedShardCount;
 
     private ShardMovement(long startNanos, long endNanos, long failureNanos) {
@@ -44,6 +50,9 @@ public final class ShardMovement {
                 boolean inFailover =
                         grantNanos >= failureNanos && releaseNanos < failureNanos + LatencyTimeline.WINDOW.toNanos();
                 (inFailover ? unownedTimesInFailover : unownedTimes).recordLatency(grantNanos - releaseNanos);
+                if (!inFailover) {
+                    handoffs.add(toHandoff(releaseNanos, interval));
+                }
                 moved |= previous != null
                         && WorkerHandle.parseWorker(previous.client()) != WorkerHandle.parseWorker(interval.client());
             }
@@ -53,6 +62,39 @@ public final class ShardMovement {
             unownedTimes.recordFailure();
         }
         movedShardCount += moved ? 1 : 0;
+    }
+
+    /** A handoff is one write, the resignation, whose result reaches the next owner. */
+    private static Operation toHandoff(long releaseNanos, Operation grant) {
+        return Operation.invoke(
+                        grant.client(),
+                        grant.namespace(),
+                        0,
+                        Call.put(grant.call().election(), ""),
+                        releaseNanos,
+                        releaseNanos)
+                .complete(Outcome.OK, grant.result(), Math.max(releaseNanos, grant.invokeNanos()));
+    }
+
+    private static long getUnownedNanos(Operation handoff) {
+        return handoff.completeNanos() - handoff.invokeNanos();
+    }
+
+    /** Returns the slowest 1% of the handoffs outside the failover window. */
+    public List<Operation> listSlowestHandoffs() {
+        return handoffs.stream()
+                .sorted(Comparator.comparingLong(ShardMovement::getUnownedNanos).reversed())
+                .limit(Math.ceilDiv(handoffs.size(), 100))
+                .toList();
+    }
+
+    /** Returns the times of the completed handoffs outside the failover window that began in an interval. */
+    public LatencyDistribution getUnownedTimesBetween(long fromNanos, long untilNanos) {
+        LatencyDistribution times = new LatencyDistribution();
+        handoffs.stream()
+                .filter(handoff -> handoff.invokeNanos() >= fromNanos && handoff.invokeNanos() < untilNanos)
+                .forEach(handoff -> times.recordLatency(getUnownedNanos(handoff)));
+        return times;
     }
 
     public long getGrantCount() {

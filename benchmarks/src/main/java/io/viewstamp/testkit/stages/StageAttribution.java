@@ -61,7 +61,18 @@ public final class StageAttribution {
     /** Returns the mean time that one of the slowest operations spent in each stage. */
     public Map<Stage, Double> computeMeanMillis(Selection selection) {
         Map<Integer, Intervals> latenessByLoop = new ConcurrentHashMap<>();
-        Collection<Operation> slowest = collectSlowest(selection, latenessByLoop);
+        return attributeOperations(selection, collectSlowest(selection, latenessByLoop), latenessByLoop);
+    }
+
+    /** Returns the mean time that one of {@code operations}, which need not be in the history, spent in each stage. */
+    public Map<Stage, Double> computeMeanMillis(Selection selection, Collection<Operation> operations) {
+        Map<Integer, Intervals> latenessByLoop = new ConcurrentHashMap<>();
+        collectSlowest(selection, latenessByLoop);
+        return attributeOperations(selection, operations, latenessByLoop);
+    }
+
+    private Map<Stage, Double> attributeOperations(
+            Selection selection, Collection<Operation> slowest, Map<Integer, Intervals> latenessByLoop) {
         Map<String, GroupTimings> groups = new HashMap<>();
         selection
                 .placements()
