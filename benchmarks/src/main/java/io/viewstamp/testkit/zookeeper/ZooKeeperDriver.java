@@ -32,14 +32,24 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 public final class ZooKeeperDriver implements Driver {
     public static final String NAME = "zookeeper";
 
-    /** Requests run on the selector and commit threads, which suits few cores better than the default worker pools. */
+    /** journal/peers.md has the measurements behind these options. */
     private static final List<String> SERVER_JVM_OPTIONS = List.of(
             "-XX:+UseZGC",
+            // ZGC fills whatever heap it may use, and a request thread that grows the heap stalls for up to a second.
             "-Xms4g",
+            "-Xmx4g",
+            "-XX:+AlwaysPreTouch",
+            // Requests run on the selector and commit threads, which suits few cores better than the default pools.
             "-Dzookeeper.commitProcessor.numWorkerThreads=0",
             "-Dzookeeper.nio.numWorkerThreads=0",
             "-Dzookeeper.nio.numSelectorThreads=2",
-            "-Dzookeeper.globalOutstandingLimit=20000");
+            // A follower traverses all pending syncs to answer one, so a much deeper queue lowers the throughput.
+            "-Dzookeeper.globalOutstandingLimit=4000",
+            // With the default, a snapshot falls into every few steps of a capacity search.
+            "-Dzookeeper.snapCount=1000000",
+            // Viewstamp runs without access control here, and computes no digest of its state.
+            "-Dzookeeper.skipACL=yes",
+            "-Dzookeeper.digest.enabled=false");
 
     /** Spreads the namespaces of all workers evenly over the followers. */
     private static final AtomicInteger NEXT_ENDPOINT = new AtomicInteger();
