@@ -7,11 +7,11 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.server.api.NodeObserver;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what happens on one node. Every label value is an enum constant, so the number of series is fixed. */
 @SuppressWarnings({"EnumOrdinal", "ProtocolBufferOrdinal"}) // The ordinals index counters, and are never exported.
@@ -77,16 +77,16 @@ final class EventMetrics implements NodeObserver {
     }
 
     @Override
-    public void onRequestReceived(int loopIndex, Request request, int sizeBytes) {
-        requests.addAmount(loopIndex, request.getBodyCase().ordinal(), 1);
+    public void onRequestReceived(int loopIndex, Request.BodyCase kind, int sizeBytes) {
+        requests.addAmount(loopIndex, kind.ordinal(), 1);
         bytes.addAmount(loopIndex, Direction.RECEIVED.ordinal(), sizeBytes);
     }
 
     @Override
-    public void onResponseSent(int loopIndex, Response response) {
-        bytes.addAmount(loopIndex, Direction.SENT.ordinal(), response.getSerializedSize());
-        if (response.hasFailure()) {
-            failures.addAmount(loopIndex, response.getFailure().getCode().ordinal(), 1);
+    public void onResponseSent(int loopIndex, @Nullable FailureCode failureCode, int sizeBytes) {
+        bytes.addAmount(loopIndex, Direction.SENT.ordinal(), sizeBytes);
+        if (failureCode != null) {
+            failures.addAmount(loopIndex, failureCode.ordinal(), 1);
         }
     }
 

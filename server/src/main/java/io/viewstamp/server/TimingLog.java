@@ -1,7 +1,7 @@
 package io.viewstamp.server;
 
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
@@ -9,6 +9,7 @@ import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,13 +78,13 @@ final class TimingLog implements NodeObserver {
     }
 
     @Override
-    public void onRequestReceived(int loopIndex, Request request, int sizeBytes) {
-        delegate.onRequestReceived(loopIndex, request, sizeBytes);
+    public void onRequestReceived(int loopIndex, Request.BodyCase kind, int sizeBytes) {
+        delegate.onRequestReceived(loopIndex, kind, sizeBytes);
     }
 
     @Override
-    public void onResponseSent(int loopIndex, Response response) {
-        delegate.onResponseSent(loopIndex, response);
+    public void onResponseSent(int loopIndex, @Nullable FailureCode failureCode, int sizeBytes) {
+        delegate.onResponseSent(loopIndex, failureCode, sizeBytes);
     }
 
     @Override

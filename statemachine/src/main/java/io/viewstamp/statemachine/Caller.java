@@ -3,11 +3,16 @@ package io.viewstamp.statemachine;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.statemachine.codec.ClientResponse;
 
 /** One connection as the services of one event loop see it; the same instance for all its requests. */
 public interface Caller {
     /** Queues a response; does nothing once the connection is closed. Never calls back into the service. */
     void send(Response response);
+
+    default void send(ClientResponse response) {
+        send(response.toMessage());
+    }
 
     /** Returns false while the send buffer is full. Streams then pause until {@link GroupService#onCallerWritable}. */
     boolean isWritable();
@@ -16,6 +21,10 @@ public interface Caller {
     boolean isNode();
 
     default void sendFailure(Request request, Failure failure) {
-        send(Response.newBuilder().setId(request.getId()).setFailure(failure).build());
+        sendFailure(request.getId(), failure);
+    }
+
+    default void sendFailure(long requestId, Failure failure) {
+        send(Response.newBuilder().setId(requestId).setFailure(failure).build());
     }
 }

@@ -2,7 +2,7 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.format.ClientState;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.format.SnapshotHeader;
@@ -52,23 +52,22 @@ final class ClientTable {
     }
 
     /**
-     * Returns the first result of a repeated request, or null if {@code write} is to be executed now.
+     * Returns the first result of a repeated request, or null if the request is to be executed now.
      *
      * @throws RequestException if it must not execute and has no result
      */
     @Nullable
-    Response findResult(Write write) {
-        Client client = clients.getAndMoveToLast(write.getClientId());
+    Response findResult(long clientId, long number, long lowestPendingNumber) {
+        Client client = clients.getAndMoveToLast(clientId);
         if (client == null) {
-            throw new RequestException(
-                    FailureCode.CLIENT_EVICTED, "client_id=" + write.getClientId() + " is not registered");
+            throw new RequestException(FailureCode.CLIENT_EVICTED, "client_id=" + clientId + " is not registered");
         }
-        client.lowestPendingNumber = Math.max(client.lowestPendingNumber, write.getLowestPendingNumber());
+        client.lowestPendingNumber = Math.max(client.lowestPendingNumber, lowestPendingNumber);
         while (client.results.getBytes() > 0 && client.getFirstResultNumber() < client.lowestPendingNumber) {
             discardFirstResult(client);
         }
         client.nextRequestNumber = Math.max(client.nextRequestNumber, client.lowestPendingNumber);
-        long number = write.getRequestNumber();
+
         if (number == client.nextRequestNumber) {
             return null;
         } else if (number > client.nextRequestNumber) {
@@ -104,6 +103,15 @@ final class ClientTable {
                 unregister(clients.firstLongKey());
             }
         }
+    }
+
+    void addKeyWriteResult(long clientId, long revision, boolean isConditional, Settings settings) {
+        addResult(
+                clientId,
+                isConditional
+                        ? new KeyWriteResponse(0, revision, true).toMessage()
+                        : ResultQueue.createPutResult(revision),
+                settings);
     }
 
     private void appendResult(Client client, Response result) {

@@ -4,16 +4,32 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.List;
 
 /** The state machine of one replica and, while that replica is the serving primary, its request handling. */
 public interface GroupService {
     /** Returns true for a request that uses the log or the session timers. */
-    static boolean needsPrimary(Request request) {
-        return request.hasWrite() || request.hasRenewSessions() || request.hasGetSession();
+    static boolean needsPrimary(ClientRequest request) {
+        return switch (request.getBodyCase()) {
+            case WRITE, RENEW_SESSIONS, GET_SESSION -> true;
+            default -> false;
+        };
     }
 
-    static boolean opensStream(Request request) {
+    /** Returns true for a request that refers to a stream and has no response of its own. */
+    static boolean isStreamControl(ClientRequest request) {
+        return request.getBodyCase() == Request.BodyCase.CANCEL_STREAM
+                || request.getBodyCase() == Request.BodyCase.REQUEST_PROGRESS;
+    }
+
+    /** Returns true for a request on which a session or a grant depends. */
+    static boolean hasPriority(ClientRequest request) {
+        return request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS
+                || request.getBodyCase() == Request.BodyCase.WATCH_GRANTS;
+    }
+
+    static boolean opensStream(ClientRequest request) {
         return switch (request.getBodyCase()) {
             case WATCH, OBSERVE_LEADER, OBSERVE_SHARD_SET, WATCH_GRANTS -> true;
             default -> false;
@@ -45,7 +61,11 @@ public interface GroupService {
     int getFeatureLevel();
 
     /** Handles a request addressed to this group; only while serving if it {@link #needsPrimary}. Invalid input gets a failure. */
-    void handle(Request request, Caller caller);
+    void handle(ClientRequest request, Caller caller);
+
+    default void handle(Request request, Caller caller) {
+        handle(ClientRequest.fromMessage(request), caller);
+    }
 
     /** Ends the streams of a closed connection. */
     void onCallerClosed(Caller caller);

@@ -1,24 +1,26 @@
 package io.viewstamp.statemachine;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.format.LogEntry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the entries of one primary, and remembers them until they are applied. Also defines their encoding. */
+/** Appends the entries of one primary, and remembers them until they are applied. */
 final class LogWriter {
-    private static final byte FORMAT_VERSION = 1;
 
-    /** An appended entry; {@code request} and {@code caller} are null for an entry that no client waits for. */
+    /**
+     * An appended entry; {@code request} and {@code caller} are null for an entry that no client waits for.
+     *
+     * @param entry empty if there is a {@code keyWrite}
+     */
     record Submission(
             long opNumber,
             LogEntry entry,
-            @Nullable Request request,
+            @Nullable KeyWrite keyWrite,
+            @Nullable ClientRequest request,
             @Nullable Caller caller) {}
 
     private final ServiceContext context;
@@ -36,8 +38,13 @@ final class LogWriter {
         return submit(entry.build(), null, null);
     }
 
-    boolean submit(LogEntry entry, @Nullable Request request, @Nullable Caller caller) {
+    boolean submit(LogEntry entry, @Nullable ClientRequest request, @Nullable Caller caller) {
         return submitFirstEntry() && append(entry, request, caller);
+    }
+
+    boolean submit(ClientRequest.Put put, Caller caller) {
+        return submitFirstEntry()
+                && append(put.write().entry(), LogEntry.getDefaultInstance(), put.write(), put, caller);
     }
 
     /** Returns false if the first entry is still not in the log. */
@@ -48,12 +55,23 @@ final class LogWriter {
         return unsubmittedFirstEntry == null;
     }
 
-    private boolean append(LogEntry entry, @Nullable Request request, @Nullable Caller caller) {
-        long opNumber = context.submit(encode(entry));
+    private boolean append(LogEntry entry, @Nullable ClientRequest request, @Nullable Caller caller) {
+        byte[] command = LogEntries.encode(entry);
+        KeyWrite keyWrite = KeyWrite.tryDecode(command);
+        return append(command, keyWrite == null ? entry : LogEntry.getDefaultInstance(), keyWrite, request, caller);
+    }
+
+    private boolean append(
+            byte[] command,
+            LogEntry entry,
+            @Nullable KeyWrite keyWrite,
+            @Nullable ClientRequest request,
+            @Nullable Caller caller) {
+        long opNumber = context.submit(command);
         if (opNumber == ServiceContext.REJECTED) {
             return false;
         }
-        submissions.add(new Submission(opNumber, entry, request, caller));
+        submissions.add(new Submission(opNumber, entry, keyWrite, request, caller));
         return true;
     }
 
@@ -73,28 +91,5 @@ final class LogWriter {
 
     Collection<Submission> getSubmissions() {
         return submissions;
-    }
-
-    private static byte[] encode(LogEntry entry) {
-        byte[] command = new byte[1 + entry.getSerializedSize()];
-        command[0] = FORMAT_VERSION;
-        try {
-            entry.writeTo(CodedOutputStream.newInstance(command, 1, command.length - 1));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        return command;
-    }
-
-    static LogEntry decode(long opNumber, byte[] command) {
-        if (command[0] != FORMAT_VERSION) {
-            throw new IllegalStateException("version=" + command[0] + " of the entry at opNumber=" + opNumber
-                    + " is unknown; this build reads version " + FORMAT_VERSION);
-        }
-        try {
-            return LogEntry.parser().parseFrom(command, 1, command.length - 1);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("the entry at opNumber=" + opNumber + " is malformed", exception);
-        }
     }
 }

@@ -6,6 +6,9 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.format.LogEntry;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,9 +81,7 @@ public final class NamespaceService implements GroupService {
             reads.beforeApplyStep();
         }
         if (primary == null) {
-            LogEntry entry = suspendedEntry == null ? LogWriter.decode(opNumber, command) : suspendedEntry;
-            state.apply(opNumber, entry, options.createWorkBudget());
-            suspendedEntry = state.isSuspended() ? entry : null;
+            applyAsBackup(opNumber, command);
         } else {
             primary.apply(opNumber);
         }
@@ -93,6 +94,17 @@ public final class NamespaceService implements GroupService {
             state.effects.addedHold.pollTimer(context.getNanoTime());
         }
         return !state.isSuspended();
+    }
+
+    private void applyAsBackup(long opNumber, byte[] command) {
+        KeyWrite write = suspendedEntry == null ? KeyWrite.tryDecode(command) : null;
+        if (write != null) {
+            state.applyKeyWrite(write);
+            return;
+        }
+        LogEntry entry = suspendedEntry == null ? LogEntries.decode(command) : suspendedEntry;
+        state.apply(opNumber, entry, options.createWorkBudget());
+        suspendedEntry = state.isSuspended() ? entry : null;
     }
 
     @Override
@@ -144,10 +156,10 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
-    public void handle(Request request, Caller caller) {
+    public void handle(ClientRequest request, Caller caller) {
         try {
             RequestValidator.validate(request, caller);
-            if (GroupService.needsPrimary(request) && !request.hasGetSession()) {
+            if (GroupService.needsPrimary(request) && request.getBodyCase() != Request.BodyCase.GET_SESSION) {
                 getPrimary().handle(request, caller);
             } else {
                 if (reads == null) {
@@ -162,7 +174,7 @@ public final class NamespaceService implements GroupService {
                 reads.handle(request, caller);
             }
         } catch (RequestException exception) {
-            caller.sendFailure(request, exception.getFailure());
+            caller.sendFailure(request.id(), exception.getFailure());
         }
     }
 

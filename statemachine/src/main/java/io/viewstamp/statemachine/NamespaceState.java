@@ -13,10 +13,15 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.LeaveShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.protocol.TxnOperationResult;
+import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.format.Settings;
@@ -128,6 +133,68 @@ final class NamespaceState {
         return Response.getDefaultInstance();
     }
 
+    /** As {@link #apply}, in one step. Returns null if the key has changed; the response is then a {@link KeyWriteResponse}. */
+    @Nullable
+    Response applyKeyWrite(KeyWrite write) {
+        effects.clear();
+        try {
+            checkActive();
+            Response firstResult = write.clientId() == 0
+                    ? null
+                    : clients.findResult(write.clientId(), write.requestNumber(), write.lowestPendingNumber());
+            if (firstResult != null) {
+                return firstResult;
+            }
+        } catch (RequestException exception) {
+            return toResponse(exception);
+        }
+        Response result = executeKeyWrite(write);
+        if (write.clientId() != 0 && result == null) {
+            clients.addKeyWriteResult(write.clientId(), keys.getRevision(), write.isConditional(), settings);
+        } else if (write.clientId() != 0 && result != null) {
+            clients.addResult(write.clientId(), result, settings);
+        }
+        return result;
+    }
+
+    private @Nullable Response executeKeyWrite(KeyWrite write) {
+        byte[] previous = keys.tree.get(write.key());
+        boolean succeeds = !write.isConditional()
+                || write.expectedRevision() == (previous == null ? 0 : Records.getModRevision(previous));
+        try {
+            if (write.fence() != null) {
+                elections.checkFence(write.fence());
+            }
+            if (succeeds) {
+                checkKeyOwner(write.sessionId());
+                keys.put(write.key(), previous, write.value(), write.sessionId());
+                checkQuota();
+            }
+        } catch (RequestException exception) {
+            keys.rollBack(new WorkBudget(Integer.MAX_VALUE));
+            return toResponse(exception);
+        }
+        long readRevision = keys.getRevision();
+        commitRevision();
+        return succeeds ? null : createMismatchResponse(readRevision, previous);
+    }
+
+    /** Returns the response to a compare-and-set whose key has the record {@code current}. */
+    private Response createMismatchResponse(long readRevision, byte @Nullable [] current) {
+        RangeResponse.Builder range = RangeResponse.newBuilder().setRevision(readRevision);
+        if (current != null) {
+            range.addKeyValues(Records.toKeyValue(current, true));
+        }
+        TxnResponse.Builder txn = TxnResponse.newBuilder()
+                .setRevision(readRevision)
+                .addResults(TxnOperationResult.newBuilder().setRange(range));
+        return Response.newBuilder()
+                .setWrite(CommandResult.newBuilder()
+                        .setRevision(keys.getRevision())
+                        .setTxn(txn))
+                .build();
+    }
+
     void raiseFeatureLevel(int level) {
         if (level > FeatureLevel.CURRENT) {
             throw new IllegalStateException(
@@ -187,7 +254,8 @@ final class NamespaceState {
         if (isLifecycleCommand || write.getClientId() == 0) {
             return executeAtomically(opNumber, entry);
         }
-        Response result = clients.findResult(write);
+        Response result =
+                clients.findResult(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());
         if (result == null) {
             result = executeAtomically(opNumber, entry);
             if (!isSuspended) {
@@ -215,11 +283,7 @@ final class NamespaceState {
             if (isSuspended) {
                 return Response.getDefaultInstance();
             }
-            if (isActive() && keys.getStoredBytes() > Math.max(quotaBytes, keys.getCommittedStoredBytes())) {
-                throw new RequestException(
-                        FailureCode.QUOTA_EXCEEDED,
-                        "stored_bytes=" + keys.getStoredBytes() + " would exceed quota_bytes=" + quotaBytes);
-            }
+            checkQuota();
         } catch (RequestException exception) {
             return rollBack(toResponse(exception));
         }
@@ -230,6 +294,22 @@ final class NamespaceState {
         return Response.newBuilder()
                 .setWrite(result.setRevision(keys.getRevision()))
                 .build();
+    }
+
+    private void checkQuota() {
+        if (isActive() && keys.getStoredBytes() > Math.max(quotaBytes, keys.getCommittedStoredBytes())) {
+            throw new RequestException(
+                    FailureCode.QUOTA_EXCEEDED,
+                    "stored_bytes=" + keys.getStoredBytes() + " would exceed quota_bytes=" + quotaBytes);
+        }
+    }
+
+    /** @throws RequestException unless a put may attach its key to {@code sessionId}, which is 0 for none */
+    void checkKeyOwner(long sessionId) {
+        if (sessionId != 0) {
+            sessions.getSession(sessionId, 0);
+            GrantDelay.checkElapsed(this);
+        }
     }
 
     private Response rollBack(Response failure) {

@@ -8,6 +8,9 @@ import io.viewstamp.protocol.RenewSessionsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.format.Settings;
@@ -15,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Serves writes and sessions for one period as primary, and owns the timers that append entries. A response comes from
@@ -72,11 +76,15 @@ final class Primary {
     }
 
     /** Handles a valid write or renewal. */
-    void handle(Request request, Caller caller) {
-        if (request.hasWrite()) {
+    void handle(ClientRequest request, Caller caller) {
+        if (request.getBodyCase() == Request.BodyCase.WRITE) {
             submitWrite(request, caller);
-            return;
+        } else {
+            renewSessions(request.toMessage(), caller);
         }
+    }
+
+    private void renewSessions(Request request, Caller caller) {
         sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
         if (unconfirmedRequests.size() >= MAX_UNCONFIRMED_REQUESTS) {
             throw RequestException.newOverloaded(
@@ -86,8 +94,13 @@ final class Primary {
         context.confirmPrimary(confirmationAction);
     }
 
-    private void submitWrite(Request request, Caller caller) {
+    private void submitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported();
+        if (decoded instanceof ClientRequest.Put put && admission.hasRoomForNewKey(put.write())) {
+            checkSubmitted(log.submit(put, caller));
+            return;
+        }
+        Request request = decoded.toMessage();
         FeatureUpgrade.checkRequest(request, upgrade.getLoggedLevel(), context);
         Command command = request.getWrite().getCommand();
         LogEntry.Builder entry = LogEntry.newBuilder().setWrite(request.getWrite());
@@ -101,7 +114,7 @@ final class Primary {
                     .setMaxResponseBytes(options.maxResponseBytes()));
         }
         admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
-        submitEntry(entry, request, caller);
+        checkSubmitted(log.submit(entry.build(), decoded, caller));
         countRevocation(command, 1);
     }
 
@@ -131,7 +144,11 @@ final class Primary {
     }
 
     private void submitEntry(LogEntry.Builder entry, Request request, Caller caller) {
-        if (!log.submit(entry.build(), request, caller)) {
+        checkSubmitted(log.submit(entry.build(), ClientRequest.fromMessage(request), caller));
+    }
+
+    private static void checkSubmitted(boolean submitted) {
+        if (!submitted) {
             throw RequestException.newOverloaded("the log is full or the group is reconfiguring");
         }
     }
@@ -179,6 +196,10 @@ final class Primary {
     /** Applies one step of the oldest submitted entry, whose parsed form is still at hand. */
     void apply(long opNumber) {
         LogWriter.Submission submission = log.getSubmission(opNumber);
+        if (submission.keyWrite() != null) {
+            applyKeyWrite(submission, submission.keyWrite());
+            return;
+        }
         LogEntry entry = submission.entry();
         Response result = state.apply(opNumber, entry, options.createWorkBudget());
         if (state.isSuspended()) {
@@ -190,21 +211,35 @@ final class Primary {
             endingHoldIds.remove(entry.getEndHoldId());
         }
         sessionTimers.onApplied(entry, state.effects);
-        Request request = submission.request();
+        ClientRequest request = submission.request();
         Caller caller = submission.caller();
         if (request != null && caller != null) {
-            if (request.hasRenewSessions()) {
-                answerRenewal(request, caller, false);
+            if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS) {
+                answerRenewal(request.toMessage(), caller, false);
             } else {
-                caller.send(admission.translateResult(request, result).toBuilder()
-                        .setId(request.getId())
-                        .build());
+                sendResult(request, caller, result);
             }
         }
-
         if (entry.hasExpireSessions()) {
             context.runAtIterationEnd(this::continueExpiry);
         }
+    }
+
+    private void applyKeyWrite(LogWriter.Submission submission, KeyWrite write) {
+        Response result = state.applyKeyWrite(write);
+        log.removeOldestSubmission();
+        ClientRequest request = Objects.requireNonNull(submission.request());
+        Caller caller = Objects.requireNonNull(submission.caller());
+        if (result == null) {
+            caller.send(new KeyWriteResponse(request.id(), state.keys.getRevision(), write.isConditional()));
+        } else {
+            sendResult(request, caller, result);
+        }
+    }
+
+    private void sendResult(ClientRequest request, Caller caller, Response result) {
+        Response translated = result.hasFailure() ? admission.translateResult(request.toMessage(), result) : result;
+        caller.send(translated.toBuilder().setId(request.id()).build());
     }
 
     void tick() {
@@ -264,10 +299,11 @@ final class Primary {
                 .setMessage("the primary stopped serving before the write committed")
                 .build();
         for (LogWriter.Submission submission : log.getSubmissions()) {
-            Request request = submission.request();
+            ClientRequest request = submission.request();
             Caller caller = submission.caller();
             if (request != null && caller != null) {
-                caller.sendFailure(request, request.hasWrite() ? outcomeUnknown : notPrimary);
+                caller.sendFailure(
+                        request.id(), request.getBodyCase() == Request.BodyCase.WRITE ? outcomeUnknown : notPrimary);
             }
         }
         for (UnconfirmedRequest unconfirmed : unconfirmedRequests) {

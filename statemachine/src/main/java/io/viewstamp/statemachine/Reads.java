@@ -9,6 +9,7 @@ import io.viewstamp.protocol.ListShardSetsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +23,7 @@ final class Reads {
 
     /** A request that waits for a confirmation; {@code stream} is the one that it opens or refers to. */
     private record UnconfirmedRequest(
-            Request request, Caller caller, @Nullable ResponseStream stream) {}
+            ClientRequest request, Caller caller, @Nullable ResponseStream stream) {}
 
     private final ServiceContext context;
     private final NamespaceOptions options;
@@ -56,8 +57,8 @@ final class Reads {
     }
 
     /** Handles a valid request that does not need the primary. */
-    void handle(Request request, Caller caller) {
-        if (request.hasCancelStream() || request.hasRequestProgress()) {
+    void handle(ClientRequest request, Caller caller) {
+        if (GroupService.isStreamControl(request)) {
             controlStream(request, caller);
             return;
         }
@@ -67,12 +68,14 @@ final class Reads {
                     waitingCount + " requests are waiting for a quorum confirmation or a scan");
         }
         awaitConfirmation(
-                request, caller, GroupService.opensStream(request) ? streams.addStream(request, caller) : null);
+                request,
+                caller,
+                GroupService.opensStream(request) ? streams.addStream(request.toMessage(), caller) : null);
     }
 
-    private void controlStream(Request request, Caller caller) {
-        ResponseStream stream = streams.findStream(caller, request.getId());
-        if (stream != null && request.hasCancelStream()) {
+    private void controlStream(ClientRequest request, Caller caller) {
+        ResponseStream stream = streams.findStream(caller, request.id());
+        if (stream != null && request.toMessage().hasCancelStream()) {
             streams.removeStream(stream);
         } else if (stream instanceof Watches.Watch && unconfirmedRequests.size() < 2 * MAX_UNCONFIRMED_REQUESTS) {
             // A failure would end the watch, so a request for progress is dropped under overload.
@@ -80,7 +83,7 @@ final class Reads {
         }
     }
 
-    private void awaitConfirmation(Request request, Caller caller, @Nullable ResponseStream stream) {
+    private void awaitConfirmation(ClientRequest request, Caller caller, @Nullable ResponseStream stream) {
         unconfirmedRequests.add(new UnconfirmedRequest(request, caller, stream));
         context.awaitCurrentState(confirmationAction);
     }
@@ -90,7 +93,11 @@ final class Reads {
             return;
         }
         UnconfirmedRequest confirmed = unconfirmedRequests.remove();
-        Request request = confirmed.request();
+        if (confirmed.request() instanceof ClientRequest.Get get) {
+            answerGet(get, confirmed.caller());
+            return;
+        }
+        Request request = confirmed.request().toMessage();
         ResponseStream stream = confirmed.stream();
         if (stream != null) {
             if (!streams.isOpen(stream)) {
@@ -119,8 +126,19 @@ final class Reads {
         };
     }
 
+    private void answerGet(ClientRequest.Get get, Caller caller) {
+        try {
+            state.checkActive();
+            byte[] record = state.keys.tree.get(get.key());
+            caller.send(new GetResponse(
+                    get.id(), state.keys.getRevision(), record == null ? null : Records.toImmutable(record)));
+        } catch (RequestException exception) {
+            caller.sendFailure(get.id(), exception.getFailure());
+        }
+    }
+
     private void answerRead(UnconfirmedRequest read) {
-        Request request = read.request();
+        Request request = read.request().toMessage();
         try {
             ResumableTask<Response.Builder> task = startRead(request, read.caller(), state.keys.liveReader);
             read.caller()
@@ -225,7 +243,7 @@ final class Reads {
         isStopped = true;
         for (UnconfirmedRequest unconfirmed : unconfirmedRequests) {
             if (unconfirmed.stream() == null) {
-                unconfirmed.caller().sendFailure(unconfirmed.request(), failure);
+                unconfirmed.caller().sendFailure(unconfirmed.request().id(), failure);
             }
         }
         scans.failAllScans(failure);

@@ -3,6 +3,7 @@ package io.viewstamp.statemachine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.statemachine.codec.FieldWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -14,7 +15,7 @@ import java.util.Arrays;
  * change of the layout needs a new snapshot version.
  *
  * <p>A put may {@link #overwrite} a small current record, except for its key. Whatever outlives the next change of the
- * key store must therefore come from {@link #toKeyValue} or {@link #getKey}.
+ * key store must therefore come from {@link #toImmutable}, {@link #toKeyValue} or {@link #getKey}.
  */
 final class Records {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -129,7 +130,7 @@ final class Records {
     }
 
     static KeyValue toKeyValue(byte[] source, boolean withValue) {
-        byte[] record = withValue && source.length <= MAX_MUTABLE_BYTES ? source.clone() : source;
+        byte[] record = withValue ? toImmutable(source) : source;
         return KeyValue.newBuilder()
                 .setKey(getKey(record))
                 .setValue(withValue ? getValue(record) : ByteString.EMPTY)
@@ -138,5 +139,37 @@ final class Records {
                 .setVersion(getVersion(record))
                 .setSessionId(getSessionId(record))
                 .build();
+    }
+
+    static byte[] toImmutable(byte[] record) {
+        return record.length <= MAX_MUTABLE_BYTES ? record.clone() : record;
+    }
+
+    static int computeKeyValueSize(byte[] record) {
+        int keyEnd = getKeyEnd(record);
+        return FieldWriter.computeDelimitedSize(KeyValue.KEY_FIELD_NUMBER, keyEnd - HEADER_BYTES)
+                + (keyEnd == record.length
+                        ? 0
+                        : FieldWriter.computeDelimitedSize(KeyValue.VALUE_FIELD_NUMBER, record.length - keyEnd))
+                + FieldWriter.computeVarintSize(KeyValue.CREATE_REVISION_FIELD_NUMBER, getCreateRevision(record))
+                + FieldWriter.computeVarintSize(KeyValue.MOD_REVISION_FIELD_NUMBER, getModRevision(record))
+                + FieldWriter.computeVarintSize(KeyValue.VERSION_FIELD_NUMBER, getVersion(record))
+                + FieldWriter.computeVarintSize(KeyValue.SESSION_ID_FIELD_NUMBER, getSessionId(record));
+    }
+
+    /** Writes the fields of a {@link KeyValue}, and returns the offset after them. */
+    static int writeKeyValue(byte[] record, byte[] buffer, int startOffset) {
+        int keyEnd = getKeyEnd(record);
+        int offset = FieldWriter.writeBytes(
+                buffer, startOffset, KeyValue.KEY_FIELD_NUMBER, record, HEADER_BYTES, keyEnd - HEADER_BYTES);
+        if (keyEnd < record.length) {
+            offset = FieldWriter.writeBytes(
+                    buffer, offset, KeyValue.VALUE_FIELD_NUMBER, record, keyEnd, record.length - keyEnd);
+        }
+        offset = FieldWriter.writeVarint(
+                buffer, offset, KeyValue.CREATE_REVISION_FIELD_NUMBER, getCreateRevision(record));
+        offset = FieldWriter.writeVarint(buffer, offset, KeyValue.MOD_REVISION_FIELD_NUMBER, getModRevision(record));
+        offset = FieldWriter.writeVarint(buffer, offset, KeyValue.VERSION_FIELD_NUMBER, getVersion(record));
+        return FieldWriter.writeVarint(buffer, offset, KeyValue.SESSION_ID_FIELD_NUMBER, getSessionId(record));
     }
 }

@@ -13,6 +13,8 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.KeyWrite;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +36,22 @@ final class RequestValidator {
     private RequestValidator() {}
 
     /** @throws RequestException if no state of the namespace could accept {@code request} */
-    static void validate(Request request, Caller caller) {
+    static void validate(ClientRequest request, Caller caller) {
+        if (request instanceof ClientRequest.Get get) {
+            validateKeyRange(get.key().length, 0);
+        } else if (request instanceof ClientRequest.Put put) {
+            KeyWrite write = put.write();
+            validateNumbers(write.clientId(), write.requestNumber(), write.lowestPendingNumber());
+            if (write.fence() != null) {
+                validateElectionName(write.fence().getElection());
+            }
+            validateKeyAndValue(write.key().length, write.value());
+        } else {
+            validateMessage(request.toMessage(), caller);
+        }
+    }
+
+    private static void validateMessage(Request request, Caller caller) {
         // The numbers around a command differ between its attempts, which must all get the same verdict.
         int sizeBytes =
                 request.hasWrite() ? request.getWrite().getCommand().getSerializedSize() : request.getSerializedSize();
@@ -71,17 +88,20 @@ final class RequestValidator {
         }
     }
 
-    private static void validateWrite(Write write, Caller caller) {
-        Command command = write.getCommand();
-        if (write.getClientId() != 0) {
-            long number = write.getRequestNumber();
+    private static void validateNumbers(long clientId, long number, long lowestPendingNumber) {
+        if (clientId != 0) {
             checkBounds("request_number", number, 1, Long.MAX_VALUE - 1);
             checkBounds(
                     "lowest_pending_number",
-                    write.getLowestPendingNumber(),
+                    lowestPendingNumber,
                     Math.max(0, number - Limits.MAX_PENDING_WRITES_PER_CLIENT + 1),
                     number);
         }
+    }
+
+    private static void validateWrite(Write write, Caller caller) {
+        Command command = write.getCommand();
+        validateNumbers(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());
         if (NamespaceState.isLifecycleCommand(command) && !caller.isNode()) {
             throw new RequestException(
                     FailureCode.PERMISSION_DENIED, "command=" + command.getBodyCase() + " is accepted from nodes only");
@@ -136,14 +156,14 @@ final class RequestValidator {
     }
 
     private static void validateImportedKey(KeyValue keyValue) {
-        validateKeyAndValue(keyValue.getKey(), keyValue.getValue());
+        validateKeyAndValue(keyValue.getKey().size(), keyValue.getValue());
         checkBounds("mod_revision", keyValue.getModRevision(), 0, MAX_START_REVISION);
         checkBounds("create_revision", keyValue.getCreateRevision(), 0, keyValue.getModRevision());
         checkBounds("version", keyValue.getVersion(), 0, MAX_START_REVISION);
     }
 
     private static void validatePut(PutRequest request) {
-        validateKeyAndValue(request.getKey(), request.getValue());
+        validateKeyAndValue(request.getKey().size(), request.getValue());
         if (request.getKeepValue() && !request.getValue().isEmpty()) {
             throw newInvalidArgument("value is provided together with keep_value");
         }
@@ -152,18 +172,22 @@ final class RequestValidator {
         }
     }
 
-    private static void validateKeyAndValue(ByteString key, ByteString value) {
-        validateKeyRange(key, ByteString.EMPTY);
+    private static void validateKeyAndValue(int keyBytes, ByteString value) {
+        validateKeyRange(keyBytes, 0);
         checkLimit("value size in bytes", value.size(), Limits.MAX_VALUE_BYTES);
     }
 
     private static void validateKeyRange(ByteString key, ByteString rangeEnd) {
-        if (key.isEmpty() && rangeEnd.isEmpty()) {
+        validateKeyRange(key.size(), rangeEnd.size());
+    }
+
+    private static void validateKeyRange(int keyBytes, int rangeEndBytes) {
+        if (keyBytes == 0 && rangeEndBytes == 0) {
             throw newInvalidArgument("key is empty");
         }
         // The next page starts at the last key followed by a zero byte.
-        checkLimit("key size in bytes", key.size(), Limits.MAX_KEY_BYTES + (rangeEnd.isEmpty() ? 0 : 1));
-        checkLimit("range_end size in bytes", rangeEnd.size(), Limits.MAX_KEY_BYTES + 1);
+        checkLimit("key size in bytes", keyBytes, Limits.MAX_KEY_BYTES + (rangeEndBytes == 0 ? 0 : 1));
+        checkLimit("range_end size in bytes", rangeEndBytes, Limits.MAX_KEY_BYTES + 1);
     }
 
     private static void validateRange(RangeRequest request) {

@@ -28,7 +28,7 @@ final class ResultQueue {
     private int firstIndex;
     private long bytes;
 
-    private static Response createPutResult(long revision) {
+    static Response createPutResult(long revision) {
         return Response.newBuilder()
                 .setWrite(CommandResult.newBuilder().setRevision(revision).setPut(PutResponse.getDefaultInstance()))
                 .build();

@@ -133,10 +133,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
         byte[] previous = state.keys.tree.get(key);
         ByteString value = request.getValue();
         long sessionId = request.getSessionId();
-        if (sessionId != 0) {
-            state.sessions.getSession(sessionId, 0);
-            GrantDelay.checkElapsed(state);
-        }
+        state.checkKeyOwner(sessionId);
         if (request.getKeepValue() || request.getKeepSession()) {
             if (previous == null) {
                 throw new RequestException(

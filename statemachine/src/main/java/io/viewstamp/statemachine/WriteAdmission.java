@@ -10,6 +10,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.format.LogEntry;
 import java.util.List;
 import java.util.function.Predicate;
@@ -60,6 +61,13 @@ final class WriteAdmission {
         if (featureLevel >= 2) {
             entry.setRefusal(lastRefusal);
         }
+    }
+
+    /** Returns true if {@code write} fits even without replacing a record, so that it needs no {@link #admitWrite}. */
+    boolean hasRoomForNewKey(KeyWrite write) {
+        int bytes = HeapSizes.estimateRecord(
+                Records.HEADER_BYTES + write.key().length + write.value().size(), write.sessionId() != 0);
+        return context.findMemberShortage(bytes + (write.isConditional() ? 1L : 0L), false) == null;
     }
 
     private static Failure createRefusal(String shortage) {

@@ -1,10 +1,10 @@
 package io.viewstamp.server.admission;
 
-import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.codec.ClientRequest;
 
 /** The group that a {@link GroupCaller} addresses. */
 public interface CallerListener {
-    void onRequest(Request request, int weight, long arrivalNanos, GroupCaller caller);
+    void onRequest(ClientRequest request, int weight, long arrivalNanos, GroupCaller caller);
 
     void onCallerWritable(GroupCaller caller);
 

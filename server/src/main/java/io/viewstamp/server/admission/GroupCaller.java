@@ -1,11 +1,12 @@
 package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.ClientResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCaller implements Caller {
     private static final int MAX_STREAM_COUNT = 16_384;
 
-    /** A shorter delay changes nothing in the client, and is not worth rebuilding the response. */
+    /** A shorter delay changes nothing in the client. */
     private static final long MIN_REPORTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final RequestSource source;
@@ -71,21 +72,21 @@ public final class GroupCaller implements Caller {
 
     /** Returns null after it has sent a refusal. */
     @Nullable
-    public OpenRequest tryOpen(Request request, int weight, long arrivalNanos) {
+    public OpenRequest tryOpen(ClientRequest request, int weight, long arrivalNanos) {
         boolean stream = GroupService.opensStream(request);
         if (stream && streamCount >= MAX_STREAM_COUNT) {
             source.send(Failures.createOverloaded(
-                    request.getId(), "the connection has its limit of " + MAX_STREAM_COUNT + " streams"));
+                    request.id(), "the connection has its limit of " + MAX_STREAM_COUNT + " streams"));
             return null;
         }
         // A forwarding member stands for many callers, and has kept each within its share.
-        if (!limit.hasCapacity(source.isForwardingMember() ? 0 : openWeight, RequestKinds.hasPriority(request))
+        if (!limit.hasCapacity(source.isForwardingMember() ? 0 : openWeight, GroupService.hasPriority(request))
                 && !source.isNode()) {
-            source.send(Failures.createOverloaded(request.getId(), limit.describeRefusal()));
+            source.send(Failures.createOverloaded(request.id(), limit.describeRefusal()));
             return null;
         }
         OpenRequest opened = new OpenRequest(request, this, weight, arrivalNanos);
-        openRequests.put(request.getId(), opened);
+        openRequests.put(request.id(), opened);
         streamCount += stream ? 1 : 0;
         addWeight(weight);
         return opened;
@@ -98,7 +99,7 @@ public final class GroupCaller implements Caller {
 
     public void finish(OpenRequest request) {
         request.open = false;
-        openRequests.remove(request.request.getId());
+        openRequests.remove(request.request.id());
         streamCount -= GroupService.opensStream(request.request) ? 1 : 0;
         addWeight(-request.weight);
     }
@@ -121,32 +122,35 @@ public final class GroupCaller implements Caller {
 
     @Override
     public void send(Response response) {
+        send(ClientResponse.fromMessage(response));
+    }
+
+    @Override
+    public void send(ClientResponse response) {
         OpenRequest request = openRequests.get(response.getId());
         if (request == null) {
             return;
         }
         boolean first = request.weight > 0;
-        if (response.hasFailure() || !GroupService.opensStream(request.request)) {
+        if (response.getFailureCode() != null || !GroupService.opensStream(request.request)) {
             finish(request);
         } else if (first) {
             addWeight(-request.weight);
             request.weight = 0;
         }
         sendRouteIfChanged();
-        source.send(first ? addDelays(response, request) : response);
+        if (first) {
+            addDelays(response, request);
+        }
+        source.send(response);
     }
 
-    private Response addDelays(Response response, OpenRequest request) {
+    private void addDelays(ClientResponse response, OpenRequest request) {
         long delayNanos = loop.getNanoTime() - request.arrivalNanos;
-        if (delayNanos < MIN_REPORTED_DELAY_NANOS || source.getFeatureLevel() == FeatureLevel.INITIAL) {
-            return response;
+        if (delayNanos >= MIN_REPORTED_DELAY_NANOS && source.getFeatureLevel() != FeatureLevel.INITIAL) {
+            response.addDelays((int) TimeUnit.NANOSECONDS.toMillis(delayNanos), (int)
+                    TimeUnit.NANOSECONDS.toMillis(request.queueDelayNanos));
         }
-        // The response to a forwarded request already has the primary's queue delay.
-        return response.toBuilder()
-                .setServerDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(delayNanos))
-                .setQueueDelayMillis(
-                        response.getQueueDelayMillis() + (int) TimeUnit.NANOSECONDS.toMillis(request.queueDelayNanos))
-                .build();
     }
 
     @Override

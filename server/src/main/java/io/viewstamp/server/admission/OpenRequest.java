@@ -1,11 +1,11 @@
 package io.viewstamp.server.admission;
 
-import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.concurrent.TimeUnit;
 
 /** An admitted request until its response, or a stream until its end. */
 public final class OpenRequest {
-    public final Request request;
+    public final ClientRequest request;
     public final GroupCaller caller;
     public final long arrivalNanos;
 
@@ -15,7 +15,7 @@ public final class OpenRequest {
     public long queueDelayNanos;
     public boolean open = true;
 
-    OpenRequest(Request request, GroupCaller caller, int weight, long arrivalNanos) {
+    OpenRequest(ClientRequest request, GroupCaller caller, int weight, long arrivalNanos) {
         this.request = request;
         this.caller = caller;
         this.weight = weight;
@@ -23,11 +23,11 @@ public final class OpenRequest {
     }
 
     long getTimeoutNanos() {
-        long timeoutMillis = Integer.toUnsignedLong(request.getTimeoutMillis());
+        long timeoutMillis = Integer.toUnsignedLong(request.timeoutMillis());
         return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     }
 
     public void refuseAsOverloaded(String message) {
-        caller.send(Failures.createOverloaded(request.getId(), message));
+        caller.send(Failures.createOverloaded(request.id(), message));
     }
 }

@@ -110,7 +110,7 @@ public final class RequestQueue {
 
     private static void refuseAsLate(OpenRequest request, long waitNanos) {
         request.refuseAsOverloaded("requests wait " + TimeUnit.NANOSECONDS.toMillis(waitNanos)
-                + " ms for the event loop, too long for timeout_millis=" + request.request.getTimeoutMillis());
+                + " ms for the event loop, too long for timeout_millis=" + request.request.timeoutMillis());
     }
 
     private void renewQuantum() {

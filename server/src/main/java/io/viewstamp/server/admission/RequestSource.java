@@ -1,6 +1,7 @@
 package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.Response;
+import io.viewstamp.statemachine.codec.ClientResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -10,7 +11,11 @@ public abstract class RequestSource {
     private final Long2ObjectMap<GroupCaller> callers = new Long2ObjectOpenHashMap<>(2);
 
     /** Never calls back into a service. */
-    public abstract void send(Response response);
+    public abstract void send(ClientResponse response);
+
+    public final void send(Response response) {
+        send(ClientResponse.fromMessage(response));
+    }
 
     public abstract boolean isWritable();
 

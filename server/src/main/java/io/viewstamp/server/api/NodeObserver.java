@@ -1,10 +1,11 @@
 package io.viewstamp.server.api;
 
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
+import org.jspecify.annotations.Nullable;
 
 /** A hook for metrics and invariant checks. Methods run on the node's event loops and must not block. */
 public interface NodeObserver {
@@ -14,10 +15,10 @@ public interface NodeObserver {
     default void onCommandExecuted(long groupId, long opNumber, byte[] command) {}
 
     /** A client's request arrived. All calls with one {@code loopIndex} come from one thread. */
-    default void onRequestReceived(int loopIndex, Request request, int sizeBytes) {}
+    default void onRequestReceived(int loopIndex, Request.BodyCase kind, int sizeBytes) {}
 
     /** A response enters a client's connection, on the same thread as that connection's requests. */
-    default void onResponseSent(int loopIndex, Response response) {}
+    default void onResponseSent(int loopIndex, @Nullable FailureCode failureCode, int sizeBytes) {}
 
     /** Runs on the WAL's thread. */
     default void onWalSynced(long durationNanos) {}

@@ -11,7 +11,6 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.admission.Failures;
-import io.viewstamp.server.admission.RequestKinds;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.api.ControlPlane;
@@ -21,6 +20,9 @@ import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
 import io.viewstamp.server.transport.ChannelListener;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.ClientResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,20 +98,22 @@ public final class ClientSession implements ChannelListener {
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
-        Request request = Request.parser().parseFrom(buffer, offset, length);
+        ClientRequest request = ClientRequest.decode(buffer, offset, length);
         requests.onRequest(request);
-        long requestId = request.getId();
+        long requestId = request.id();
         if (requestId == 0) {
             throw new IOException("a request has id=0");
         }
-        if (!clusterIdReported && context.transport().getClusterId() != 0 && !request.hasPing()) {
+        if (!clusterIdReported
+                && context.transport().getClusterId() != 0
+                && request.getBodyCase() != Request.BodyCase.PING) {
             // Otherwise the client would use a cluster whose id it has neither pinned nor compared with its own.
             String problem = "the handshake preceded this node's cluster id, so the client must reconnect";
             send(Failures.createFailure(requestId, FailureCode.UNAVAILABLE, problem));
             channel.closeAndNotify(problem);
             return;
         }
-        context.observer().onRequestReceived(loop.getIndex(), request, length);
+        context.observer().onRequestReceived(loop.getIndex(), request.getBodyCase(), length);
         requestCount.incrementAndGet();
         updateEvictability(request);
         int weight = RequestLimit.getWeight(length);
@@ -128,10 +132,13 @@ public final class ClientSession implements ChannelListener {
     }
 
     /** A connection without calls counts as a standby, unless its last request is a resolve, which calls will follow. */
-    private void updateEvictability(Request request) {
+    private void updateEvictability(ClientRequest request) {
         if (!hasCarriedCalls) {
-            hasCarriedCalls = !(request.hasPing() || request.hasResolve() || request.hasLocatePrimary());
-            channel.setEvictable(request.hasPing() || request.hasLocatePrimary());
+            hasCarriedCalls = !(request.getBodyCase() == Request.BodyCase.PING
+                    || request.getBodyCase() == Request.BodyCase.RESOLVE
+                    || request.getBodyCase() == Request.BodyCase.LOCATE_PRIMARY);
+            channel.setEvictable(request.getBodyCase() == Request.BodyCase.PING
+                    || request.getBodyCase() == Request.BodyCase.LOCATE_PRIMARY);
         }
     }
 
@@ -157,11 +164,11 @@ public final class ClientSession implements ChannelListener {
                         : Failures.createFailure(requestId, FailureCode.LIMIT_EXCEEDED, message));
     }
 
-    private void dispatchToGroup(Request request, int weight) {
-        long groupId = request.getGroupId();
+    private void dispatchToGroup(ClientRequest request, int weight) {
+        long groupId = request.groupId();
         if (groupId == 0 || ControlPlane.isCatalogGroup(groupId)) {
             send(Failures.createFailure(
-                    request.getId(), FailureCode.INVALID_ARGUMENT, "group_id=" + groupId + " is not a namespace's"));
+                    request.id(), FailureCode.INVALID_ARGUMENT, "group_id=" + groupId + " is not a namespace's"));
             return;
         }
         Response refusal = access.needsGroupCheck(request) ? checkGroupAccess(request) : null;
@@ -176,8 +183,9 @@ public final class ClientSession implements ChannelListener {
             target.onRequest(request, weight, arrivalNanos, source);
             return;
         }
-        boolean streamControl = RequestKinds.isStreamControl(request);
-        long maxWeight = context.options().maxOpenRequests() * (streamControl || request.hasRenewSessions() ? 4L : 2L);
+        boolean streamControl = GroupService.isStreamControl(request);
+        long maxWeight = context.options().maxOpenRequests()
+                * (streamControl || request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS ? 4L : 2L);
         if (loop.tryPost(
                 target.getLoop(), weight, maxWeight, () -> target.onRequest(request, weight, arrivalNanos, source))) {
             return;
@@ -187,30 +195,30 @@ public final class ClientSession implements ChannelListener {
         } else if (target.isTickOverdue()) {
             // A client takes OVERLOADED as the answer of a serving primary, and would never look for its successor.
             send(Failures.createFailure(
-                    request.getId(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled"));
+                    request.id(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled"));
         } else {
             send(Failures.createOverloaded(
-                    request.getId(),
+                    request.id(),
                     "node " + context.nodeName() + " has its limit of " + maxWeight
                             + " requests queued for the event loop of the group"));
         }
     }
 
     /** A group whose name this node has not learned is not served, even if the node hosts it. */
-    private @Nullable Response checkGroupAccess(Request request) {
-        Route route = context.routes().find(request.getGroupId());
+    private @Nullable Response checkGroupAccess(ClientRequest request) {
+        Route route = context.routes().find(request.groupId());
         return route == null
                 ? createUnknownGroupFailure(request)
                 : access.checkGroupRequest(request, route.getNamespace());
     }
 
-    private Response createUnknownGroupFailure(Request request) {
+    private Response createUnknownGroupFailure(ClientRequest request) {
         return Failures.createFailure(
-                request.getId(),
-                context.routes().isDeleted(request.getGroupId())
+                request.id(),
+                context.routes().isDeleted(request.groupId())
                         ? FailureCode.NAMESPACE_NOT_FOUND
                         : FailureCode.NOT_PRIMARY,
-                "node " + context.nodeName() + " knows no namespace with group_id=" + request.getGroupId());
+                "node " + context.nodeName() + " knows no namespace with group_id=" + request.groupId());
     }
 
     private LoopSource getSource(int loopIndex) {
@@ -222,8 +230,8 @@ public final class ClientSession implements ChannelListener {
         return source;
     }
 
-    private void dispatchToControlPlane(Request request, int weight) {
-        Response refusal = access.checkControlRequest(request);
+    private void dispatchToControlPlane(ClientRequest request, int weight) {
+        Response refusal = access.checkControlRequest(request.toMessage());
         if (refusal != null) {
             send(refusal);
             return;
@@ -233,16 +241,16 @@ public final class ClientSession implements ChannelListener {
         if (controlWeight < MAX_CONTROL_WEIGHT && loop.tryPost(controlLoop, weight, 2L * MAX_CONTROL_WEIGHT, task)) {
             controlWeight += weight;
         } else {
-            send(Failures.createOverloaded(request.getId(), "the node has too many open administrative requests"));
+            send(Failures.createOverloaded(request.id(), "the node has too many open administrative requests"));
         }
     }
 
-    private void handleOnControlLoop(ControlPlane controlPlane, Request request, int weight) {
+    private void handleOnControlLoop(ControlPlane controlPlane, ClientRequest request, int weight) {
         Loop controlLoop = context.transport().getControlLoop();
         try {
-            controlPlane.onRequest(request, builder -> {
+            controlPlane.onRequest(request.toMessage(), builder -> {
                 access.filterResponse(builder);
-                Response response = builder.setId(request.getId()).build();
+                Response response = builder.setId(request.id()).build();
                 controlLoop.post(loop, () -> {
                     controlWeight -= weight;
                     send(response);
@@ -288,6 +296,10 @@ public final class ClientSession implements ChannelListener {
     }
 
     private void send(Response response) {
+        send(ClientResponse.fromMessage(response));
+    }
+
+    private void send(ClientResponse response) {
         requests.onResponse(response.getId());
         responses.send(response);
     }
@@ -329,7 +341,7 @@ public final class ClientSession implements ChannelListener {
         }
 
         @Override
-        public void send(Response response) {
+        public void send(ClientResponse response) {
             int responseBytes = response.getSerializedSize();
             if (local) {
                 ClientSession.this.send(response);

@@ -5,6 +5,7 @@ import static io.viewstamp.security.Principal.ALL_NAMESPACES;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
@@ -14,8 +15,9 @@ import io.viewstamp.protocol.Route;
 import io.viewstamp.security.Principal;
 import io.viewstamp.security.Right;
 import io.viewstamp.server.admission.Failures;
-import io.viewstamp.server.admission.RequestKinds;
 import io.viewstamp.server.transport.RemoteText;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +32,22 @@ final class RequestAccess {
     }
 
     /** Returns false if the answer does not depend on the group's namespace, and is yes. */
-    boolean needsGroupCheck(Request request) {
+    boolean needsGroupCheck(ClientRequest request) {
         // Stream control affects only a stream of this connection, which was checked when it opened.
-        return (!mayUseAllGroups || isOperatorCommand(request)) && !RequestKinds.isStreamControl(request);
+        return (!mayUseAllGroups || isOperatorCommand(request)) && !GroupService.isStreamControl(request);
     }
 
-    private static boolean isOperatorCommand(Request request) {
-        return request.getWrite().getCommand().hasManageShardSet()
-                || request.getWrite().getCommand().hasSetQuota();
+    private static boolean isOperatorCommand(ClientRequest request) {
+        if (!(request instanceof ClientRequest.General general)) {
+            return false;
+        }
+        Command command = general.message().getWrite().getCommand();
+        return command.hasManageShardSet() || command.hasSetQuota();
     }
 
     /** {@code namespace} is the name that the cluster has published for the request's group id. */
     @Nullable
-    Response checkGroupRequest(Request request, String namespace) {
+    Response checkGroupRequest(ClientRequest request, String namespace) {
         Right required = switch (request.getBodyCase()) {
             case RANGE,
                     READ_TXN,
@@ -65,9 +70,9 @@ final class RequestAccess {
         }
         // A client without any right must not learn the name of a group.
         return createRefusal(
-                request,
+                request.id(),
                 required,
-                principal.hasRight(namespace, Right.READ) ? "namespace " + namespace : "group " + request.getGroupId());
+                principal.hasRight(namespace, Right.READ) ? "namespace " + namespace : "group " + request.groupId());
     }
 
     /** Checks a resolve or admin request. The refusal does not depend on whether the namespace exists. */
@@ -81,7 +86,7 @@ final class RequestAccess {
             return checkRight(request, admin.getStatus().getNamespace(), Right.READ);
         }
         if (admin.hasStatus() || admin.hasListNamespaces()) {
-            return principal.rights().isEmpty() ? createRefusal(request, Right.READ, "any namespace") : null;
+            return principal.rights().isEmpty() ? createRefusal(request.getId(), Right.READ, "any namespace") : null;
         }
         return checkRight(request, getAdministeredNamespace(admin), Right.ADMIN);
     }
@@ -126,16 +131,16 @@ final class RequestAccess {
             return null;
         }
         return createRefusal(
-                request,
+                request.getId(),
                 required,
                 namespace.equals(ALL_NAMESPACES)
                         ? "the cluster (\"*\")"
                         : "namespace " + RemoteText.sanitize(namespace));
     }
 
-    private Response createRefusal(Request request, Right required, String target) {
+    private Response createRefusal(long requestId, Right required, String target) {
         return Failures.createFailure(
-                request.getId(),
+                requestId,
                 FailureCode.PERMISSION_DENIED,
                 "client " + principal.name() + " has no " + required.getKey() + " right on " + target);
     }

@@ -2,8 +2,9 @@ package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
-import io.viewstamp.server.admission.RequestKinds;
 import io.viewstamp.server.transport.FramedChannel;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /** Charges each large request of one client connection to the node's heap, from its first byte to its response. */
@@ -60,18 +61,18 @@ final class RequestBuffer {
         }
     }
 
-    void onRequest(Request request) {
-        if (request.hasCancelStream()) {
+    void onRequest(ClientRequest request) {
+        if (request.getBodyCase() == Request.BodyCase.CANCEL_STREAM) {
             // A stream that is cancelled before its first response gets none.
-            onResponse(request.getId());
+            onResponse(request.id());
         }
         if (frameBytes == 0) {
             return;
         }
-        if (RequestKinds.isStreamControl(request)) {
+        if (GroupService.isStreamControl(request)) {
             budget.release(frameBytes);
         } else {
-            bytesByRequestId.addTo(request.getId(), frameBytes);
+            bytesByRequestId.addTo(request.id(), frameBytes);
         }
         frameBytes = 0;
     }

@@ -1,12 +1,12 @@
 package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.ResourceBudget;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.codec.ClientResponse;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ final class ResponseBuffer {
     private final Runnable onDrained;
 
     /** The connection reads nothing while there are any. */
-    private final ArrayDeque<Response> backlog = new ArrayDeque<>(0);
+    private final ArrayDeque<ClientResponse> backlog = new ArrayDeque<>(0);
 
     private long backlogBytes;
 
@@ -64,7 +64,7 @@ final class ResponseBuffer {
         return backlogBytes >= MAX_BACKLOG_BYTES;
     }
 
-    void send(Response response) {
+    void send(ClientResponse response) {
         if (closed) {
             return;
         }
@@ -73,9 +73,9 @@ final class ResponseBuffer {
             return;
         }
         // A read has changed nothing, so its result can be withdrawn.
-        String refusal = response.hasRange() || response.hasReadTxn() ? findRefusal(response, writable) : null;
+        String refusal = response.isKeyRead() ? findRefusal(response, writable) : null;
         if (refusal != null) {
-            send(Failures.createOverloaded(response.getId(), refusal));
+            send(ClientResponse.fromMessage(Failures.createOverloaded(response.getId(), refusal)));
             return;
         }
         if (backlog.isEmpty()) {
@@ -86,7 +86,7 @@ final class ResponseBuffer {
         schedulePoll();
     }
 
-    private @Nullable String findRefusal(Response result, boolean writable) {
+    private @Nullable String findRefusal(ClientResponse result, boolean writable) {
         if (isBacklogFull()) {
             return "the client does not read its responses fast enough";
         } else if (result.getSerializedSize() < UNCHARGED_BYTES) {
@@ -99,9 +99,8 @@ final class ResponseBuffer {
                 : null;
     }
 
-    private static long estimateHeapBytes(Response response) {
-        return response.getSerializedSize()
-                + MESSAGE_OVERHEAD_BYTES * (1L + response.getRange().getKeyValuesCount());
+    private static long estimateHeapBytes(ClientResponse response) {
+        return response.getSerializedSize() + MESSAGE_OVERHEAD_BYTES * (1L + response.getKeyValueCount());
     }
 
     private void addBacklogBytes(long bytes) {
@@ -109,7 +108,7 @@ final class ResponseBuffer {
         heapBudget.acquire(bytes);
     }
 
-    private boolean tryWrite(Response response) {
+    private boolean tryWrite(ClientResponse response) {
         int responseBytes = response.getSerializedSize();
         if (unsentBytes + responseBytes >= chargedBytes + UNCHARGED_BYTES) {
             unsentBytes = channel.getConnection().getUnsentBytes();
@@ -124,8 +123,10 @@ final class ResponseBuffer {
             }
         }
         unsentBytes += responseBytes;
-        channel.send(response);
-        observer.onResponseSent(loop.getIndex(), response);
+        byte[] frame = loop.getScratch(responseBytes);
+        response.writeTo(frame);
+        channel.send(frame, 0, responseBytes);
+        observer.onResponseSent(loop.getIndex(), response.getFailureCode(), responseBytes);
         return true;
     }
 

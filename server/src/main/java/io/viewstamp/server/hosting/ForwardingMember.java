@@ -1,9 +1,9 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.ServingMessage;
+import io.viewstamp.statemachine.codec.ClientResponse;
 
 /** The requests that one backup forwards. They come from clients, so they never have a node's rights. */
 final class ForwardingMember extends RequestSource {
@@ -16,8 +16,8 @@ final class ForwardingMember extends RequestSource {
     }
 
     @Override
-    public void send(Response response) {
-        group.sendServingMessage(node, ServingMessage.newBuilder().setResponse(response));
+    public void send(ClientResponse response) {
+        group.sendServingMessage(node, ServingMessage.newBuilder().setResponse(response.toMessage()));
     }
 
     @Override

@@ -11,13 +11,13 @@ import io.viewstamp.server.admission.CallerListener;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.GroupCaller;
 import io.viewstamp.server.admission.OpenRequest;
-import io.viewstamp.server.admission.RequestKinds;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestQueue;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,27 +77,29 @@ final class GroupRequests implements CallerListener {
     }
 
     @Override
-    public void onRequest(Request request, int weight, long arrivalNanos, GroupCaller caller) {
-        OpenRequest existing = caller.findRequest(request.getId());
-        if (RequestKinds.isStreamControl(request)) {
+    public void onRequest(ClientRequest request, int weight, long arrivalNanos, GroupCaller caller) {
+        OpenRequest existing = caller.findRequest(request.id());
+        if (GroupService.isStreamControl(request)) {
             if (existing != null && GroupService.opensStream(existing.request)) {
                 controlStream(request, existing);
             }
         } else if (existing != null) {
-            caller.getSource().abort("request id=" + request.getId() + " is already open");
+            caller.getSource().abort("request id=" + request.id() + " is already open");
         } else {
             requestCount++;
 
             OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
             if (opened != null) {
-                (request.hasWrite() ? writes : RequestKinds.hasPriority(request) ? priorityRequests : reads)
+                (request.getBodyCase() == Request.BodyCase.WRITE
+                                ? writes
+                                : GroupService.hasPriority(request) ? priorityRequests : reads)
                         .add(opened);
             }
         }
     }
 
-    private void controlStream(Request request, OpenRequest stream) {
-        if (request.hasCancelStream()) {
+    private void controlStream(ClientRequest request, OpenRequest stream) {
+        if (request.getBodyCase() == Request.BodyCase.CANCEL_STREAM) {
             stream.caller.finish(stream);
         }
         group.callLoadedService(service -> service.handle(request, stream.caller));
@@ -107,7 +109,7 @@ final class GroupRequests implements CallerListener {
         switch (message.getBodyCase()) {
             case FORWARDED_REQUEST ->
                 replicaLoop.onRequest(
-                        message.getForwardedRequest(),
+                        ClientRequest.fromMessage(message.getForwardedRequest()),
                         RequestLimit.getWeight(message.getSerializedSize()),
                         replicaLoop.estimateArrivalNanos(),
                         forwardingMembers.computeIfAbsent(sender, node -> new ForwardingMember(group, node)));
@@ -122,25 +124,26 @@ final class GroupRequests implements CallerListener {
 
     /** Returns false if the request should wait. */
     private boolean tryDispatch(OpenRequest open) {
-        Request request = open.request;
+        ClientRequest request = open.request;
         boolean mayWait = open.queueDelayNanos < maxParkNanos;
         boolean serving = group.isServing();
         if (!serving && mayWait && isPrimaryExpected()) {
             return false;
         }
         // The late renewals of a group without a primary are no reason to postpone expiry in the node's other groups.
-        if (request.hasRenewSessions() && (serving || group.findPrimaryForForwarding() != null)) {
-            reports.onRenewal(request.getRenewSessions());
+        if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS
+                && (serving || group.findPrimaryForForwarding() != null)) {
+            reports.onRenewal(request.toMessage().getRenewSessions());
         }
-        if (request.hasLocatePrimary()) {
+        if (request.getBodyCase() == Request.BodyCase.LOCATE_PRIMARY) {
             group.callReplica(Replica::probePrimary);
             open.caller.send(Response.newBuilder()
-                    .setId(request.getId())
+                    .setId(request.id())
                     .setRoute(group.getRoute())
                     .build());
         } else if (!serving) {
             dispatchAsBackup(open);
-        } else if (!request.hasWrite() || group.isAcceptingWrites()) {
+        } else if (request.getBodyCase() != Request.BodyCase.WRITE || group.isAcceptingWrites()) {
             group.handleRequest(request, open.caller);
         } else if (mayWait) {
             return false;
@@ -153,7 +156,7 @@ final class GroupRequests implements CallerListener {
     private void dispatchAsBackup(OpenRequest open) {
         String primary = open.caller.acceptsAnyMember() ? group.findPrimaryForForwarding() : null;
         if (primary == null) {
-            open.caller.send(replicaLoop.createRedirect(open.request.getId(), group.getGroupId(), group.getRoute()));
+            open.caller.send(replicaLoop.createRedirect(open.request.id(), group.getGroupId(), group.getRoute()));
         } else if (GroupService.needsPrimary(open.request)) {
             forwarder.forward(open, primary);
         } else {
@@ -253,7 +256,7 @@ final class GroupRequests implements CallerListener {
             for (OpenRequest open : caller.listOpenRequests()) {
                 FailureCode code =
                         GroupService.opensStream(open.request) ? FailureCode.NOT_PRIMARY : FailureCode.OUTCOME_UNKNOWN;
-                caller.send(Failures.createFailure(open.request.getId(), code, reason));
+                caller.send(Failures.createFailure(open.request.id(), code, reason));
             }
         }
     }

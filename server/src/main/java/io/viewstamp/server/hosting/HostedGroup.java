@@ -2,7 +2,6 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Configuration;
@@ -21,6 +20,7 @@ import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
 import java.util.HashSet;
@@ -281,7 +281,7 @@ final class HostedGroup implements ReplicaHost {
         checkpoints.requireImmediateLoading();
     }
 
-    void handleRequest(Request request, Caller caller) {
+    void handleRequest(ClientRequest request, Caller caller) {
         try {
             state.getService().handle(request, caller);
         } catch (RuntimeException | Error e) {

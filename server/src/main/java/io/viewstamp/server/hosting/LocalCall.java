@@ -4,6 +4,7 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.codec.ClientResponse;
 import java.util.function.Consumer;
 
 /** One unary request from this node's control plane. */
@@ -19,8 +20,8 @@ final class LocalCall extends RequestSource {
     }
 
     @Override
-    public void send(Response response) {
-        replicaLoop.post(controlLoop, () -> callback.accept(response));
+    public void send(ClientResponse response) {
+        replicaLoop.post(controlLoop, () -> callback.accept(response.toMessage()));
         replicaLoop.defer(this::notifyClosed);
     }
 

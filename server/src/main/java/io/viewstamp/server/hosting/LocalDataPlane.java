@@ -15,6 +15,7 @@ import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -317,7 +318,7 @@ public final class LocalDataPlane implements DataPlane {
         postToOwner(
                 request.getGroupId(),
                 owner -> owner.onRequest(
-                        request,
+                        ClientRequest.fromMessage(request),
                         RequestLimit.getWeight(request.getSerializedSize()),
                         runtime.getNanoTime(),
                         new LocalCall(owner.getLoop(), controlLoop, callback)));

@@ -2,14 +2,12 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.GroupCaller;
-import io.viewstamp.server.admission.RequestKinds;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
@@ -17,6 +15,8 @@ import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.storage.StoredGroup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -288,14 +288,14 @@ public final class ReplicaLoop {
         }
     }
 
-    public void onRequest(Request request, int weight, long arrivalNanos, RequestSource source) {
-        long groupId = request.getGroupId();
+    public void onRequest(ClientRequest request, int weight, long arrivalNanos, RequestSource source) {
+        long groupId = request.groupId();
         GroupCaller caller = source.getCallers().get(groupId);
         if (caller == null) {
             HostedGroup group = groups.get(groupId);
             if (group == null) {
-                if (!RequestKinds.isStreamControl(request)) {
-                    source.send(createNotHostedFailure(request.getId(), groupId));
+                if (!GroupService.isStreamControl(request)) {
+                    source.send(createNotHostedFailure(request.id(), groupId));
                 }
                 return;
             }

@@ -1,6 +1,7 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.OpenRequest;
@@ -36,14 +37,14 @@ final class RequestForwarder {
         group.sendServingMessage(
                 primary,
                 ServingMessage.newBuilder()
-                        .setForwardedRequest(request.request.toBuilder().setId(lastId)));
+                        .setForwardedRequest(
+                                request.request.toMessage().toBuilder().setId(lastId)));
     }
 
     void onResponse(Response response) {
         OpenRequest request = requestsById.remove(response.getId());
         if (request != null && request.open) {
-            request.caller.send(
-                    response.toBuilder().setId(request.request.getId()).build());
+            request.caller.send(response.toBuilder().setId(request.request.id()).build());
         }
     }
 
@@ -65,8 +66,10 @@ final class RequestForwarder {
             OpenRequest request = requestsById.removeFirst();
             if (request.open) {
                 request.caller.send(Failures.createFailure(
-                        request.request.getId(),
-                        request.request.hasWrite() ? FailureCode.OUTCOME_UNKNOWN : FailureCode.NOT_PRIMARY,
+                        request.request.id(),
+                        request.request.getBodyCase() == Request.BodyCase.WRITE
+                                ? FailureCode.OUTCOME_UNKNOWN
+                                : FailureCode.NOT_PRIMARY,
                         "node " + group.getNodeName() + " has no response from the primary",
                         group.getRoute()));
             }

@@ -75,7 +75,7 @@ public final class FramedChannel implements ConnectionHandler {
         send(buffer, 0, length);
     }
 
-    void send(byte[] buffer, int offset, int length) {
+    public void send(byte[] buffer, int offset, int length) {
         if (closed) {
             return;
         }

@@ -158,7 +158,7 @@ public final class Loop implements Executor {
     }
 
     /** Returns a buffer of at least {@code minBytes}, which the next call may return again. */
-    byte[] getScratch(int minBytes) {
+    public byte[] getScratch(int minBytes) {
         if (minBytes > MAX_SCRATCH_BYTES) {
             return new byte[minBytes];
         }

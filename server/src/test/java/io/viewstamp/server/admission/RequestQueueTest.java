@@ -39,7 +39,7 @@ class RequestQueueTest {
         loop.startNextIteration();
         assertThat(dispatched).hasSize(RequestQueue.FREE_WEIGHT + 2 * QUANTUM_WEIGHT);
         loop.startNextIteration();
-        assertThat(dispatched.stream().map(open -> open.request.getId()))
+        assertThat(dispatched.stream().map(open -> open.request.id()))
                 .hasSize(1500)
                 .isSorted();
         assertThat(queue.isEmpty()).isTrue();
@@ -72,7 +72,7 @@ class RequestQueueTest {
         first.caller.finish(first.caller.findRequest(2));
         blocked = false;
         addRequests(first, 1, 1, 0);
-        assertThat(dispatched).map(open -> open.request.getId()).containsExactly(1L, 3L, 4L);
+        assertThat(dispatched).map(open -> open.request.id()).containsExactly(1L, 3L, 4L);
     }
 
     @Test
@@ -86,7 +86,7 @@ class RequestQueueTest {
         assertThat(first.responses)
                 .map(response -> response.getFailure().getCode())
                 .containsExactly(FailureCode.OVERLOADED);
-        assertThat(dispatched).map(open -> open.request.getId()).containsExactly(2L);
+        assertThat(dispatched).map(open -> open.request.id()).containsExactly(2L);
         first.caller.send(Response.newBuilder().setId(2).build());
         assertThat(first.responses.getLast().getQueueDelayMillis()).isEqualTo(101);
     }

@@ -5,6 +5,8 @@ import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.ClientResponse;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,12 +32,13 @@ final class TestSource extends RequestSource {
     }
 
     OpenRequest tryOpen(Request.Builder request, int weight) {
-        return caller.tryOpen(request.setId(++lastRequestId).build(), weight, loop.getNanoTime());
+        return caller.tryOpen(
+                ClientRequest.fromMessage(request.setId(++lastRequestId).build()), weight, loop.getNanoTime());
     }
 
     @Override
-    public void send(Response response) {
-        responses.add(response);
+    public void send(ClientResponse response) {
+        responses.add(response.toMessage());
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.security.Principal;
 import io.viewstamp.security.Right;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,7 +32,9 @@ class RequestAccessTest {
         Request.Builder request = Request.newBuilder();
         request.getWriteBuilder().getCommandBuilder().getSetQuotaBuilder().setQuotaBytes(1);
         RequestAccess access = new RequestAccess(new Principal("client", Map.of(namespace, right)));
-        assertThat(access.needsGroupCheck(request.build())).isTrue();
-        assertThat(access.checkGroupRequest(request.build(), "orders") != null).isEqualTo(expectsRefusal);
+        assertThat(access.needsGroupCheck(ClientRequest.fromMessage(request.build())))
+                .isTrue();
+        assertThat(access.checkGroupRequest(ClientRequest.fromMessage(request.build()), "orders") != null)
+                .isEqualTo(expectsRefusal);
     }
 }

@@ -1,7 +1,6 @@
 package io.viewstamp.simulator.control;
 
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated machine that runs the production node, with faults that a test injects one by one. */
 public final class ScriptedNode {
@@ -74,8 +74,8 @@ public final class ScriptedNode {
             }
 
             @Override
-            public void onResponseSent(int loopIndex, Response response) {
-                overloadedCount += response.getFailure().getCode() == FailureCode.OVERLOADED ? 1 : 0;
+            public void onResponseSent(int loopIndex, @Nullable FailureCode failureCode, int sizeBytes) {
+                overloadedCount += failureCode == FailureCode.OVERLOADED ? 1 : 0;
             }
 
             @Override

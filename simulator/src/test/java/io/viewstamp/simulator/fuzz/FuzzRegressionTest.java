@@ -26,6 +26,7 @@ class FuzzRegressionTest {
     private static final List<Target> TARGETS = List.of(
             new Target("FrameDecoder", FrameDecoderFuzzer::fuzzerTestOneInput, 1_000),
             new Target("ReplicationMessage", ReplicationMessageFuzzer::fuzzerTestOneInput, 10_000),
+            new Target("RequestCodec", RequestCodecFuzzer::fuzzerTestOneInput, 2_000),
             new Target("ClientRequest", ClientRequestFuzzer::fuzzerTestOneInput, 1_000),
             new Target("ClientConnection", ClientConnectionFuzzer::fuzzerTestOneInput, 20),
             new Target("ControlMessage", ControlMessageFuzzer::fuzzerTestOneInput, 20),

@@ -1,0 +1,120 @@
+package io.viewstamp.statemachine.codec;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Response} that is not encoded yet. The group's loop creates it, and the connection's loop encodes it. The
+ * frequent kinds are flat objects that are written without protobuf's builders.
+ */
+public abstract class ClientResponse {
+    private final long id;
+    private int serverDelayMillis;
+    private int queueDelayMillis;
+
+    protected ClientResponse(long id) {
+        this.id = id;
+    }
+
+    public static ClientResponse fromMessage(Response message) {
+        return new General(message);
+    }
+
+    public final long getId() {
+        return id;
+    }
+
+    /** Returns the code of a failure, or null for a result. */
+    public @Nullable FailureCode getFailureCode() {
+        return null;
+    }
+
+    /** Returns true for the result of a range or of a read-only transaction. */
+    public boolean isKeyRead() {
+        return false;
+    }
+
+    public int getKeyValueCount() {
+        return 0;
+    }
+
+    /** Only before the response leaves the loop that has created it. */
+    public void addDelays(int serverMillis, int queueMillis) {
+        serverDelayMillis = serverMillis;
+        queueDelayMillis = queueMillis;
+    }
+
+    public final int getSerializedSize() {
+        return getContentSize()
+                + FieldWriter.computeVarintSize(Response.SERVER_DELAY_MILLIS_FIELD_NUMBER, serverDelayMillis)
+                + FieldWriter.computeVarintSize(Response.QUEUE_DELAY_MILLIS_FIELD_NUMBER, queueDelayMillis);
+    }
+
+    /** Writes {@link #getSerializedSize} bytes at offset 0. */
+    public final void writeTo(byte[] buffer) {
+        int offset = FieldWriter.writeVarint(
+                buffer, writeContent(buffer), Response.SERVER_DELAY_MILLIS_FIELD_NUMBER, serverDelayMillis);
+        FieldWriter.writeVarint(buffer, offset, Response.QUEUE_DELAY_MILLIS_FIELD_NUMBER, queueDelayMillis);
+    }
+
+    public final Response toMessage() {
+        if (this instanceof General general && serverDelayMillis == 0 && queueDelayMillis == 0) {
+            return general.message;
+        }
+        byte[] encoded = new byte[getSerializedSize()];
+        writeTo(encoded);
+        try {
+            return Response.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("the response with id=" + id + " is malformed", exception);
+        }
+    }
+
+    /** Returns the size of the id and the body. */
+    protected abstract int getContentSize();
+
+    /** Writes the id and the body at offset 0, and returns their size. */
+    protected abstract int writeContent(byte[] buffer);
+
+    private static final class General extends ClientResponse {
+        private final Response message;
+
+        General(Response message) {
+            super(message.getId());
+            this.message = message;
+        }
+
+        @Override
+        public @Nullable FailureCode getFailureCode() {
+            return message.hasFailure() ? message.getFailure().getCode() : null;
+        }
+
+        @Override
+        public boolean isKeyRead() {
+            return message.hasRange() || message.hasReadTxn();
+        }
+
+        @Override
+        public int getKeyValueCount() {
+            return message.getRange().getKeyValuesCount();
+        }
+
+        /** The response to a forwarded request already has the primary's delays. The last value of a field overrides them. */
+        @Override
+        public void addDelays(int serverMillis, int queueMillis) {
+            super.addDelays(serverMillis, message.getQueueDelayMillis() + queueMillis);
+        }
+
+        @Override
+        protected int getContentSize() {
+            return message.getSerializedSize();
+        }
+
+        @Override
+        protected int writeContent(byte[] buffer) {
+            return FieldWriter.writeFields(buffer, 0, message);
+        }
+    }
+}
