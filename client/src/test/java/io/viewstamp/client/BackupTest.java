@@ -44,7 +44,7 @@ class BackupTest {
 
     @BeforeEach
     void takeBackup(@TempDir Path directory) throws IOException {
-        node = new LoopbackNode(this::answerRequest);
+        node = new LoopbackNode(this::respondToRequest);
         client = ViewstampClient.connect(node.getAddress());
         file = directory.resolve("backup");
         try (OutputStream output = Files.newOutputStream(file)) {
@@ -58,7 +58,7 @@ class BackupTest {
         node.close();
     }
 
-    private Response.Builder answerRequest(Request request) {
+    private Response.Builder respondToRequest(Request request) {
         if (request.hasGetNamespaceInfo()) {
             return Response.newBuilder()
                     .setGetNamespaceInfo(NamespaceInfo.newBuilder().setSuccessorDelayMillis(90_000));

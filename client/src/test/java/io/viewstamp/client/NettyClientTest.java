@@ -31,7 +31,7 @@ class NettyClientTest {
 
     @BeforeEach
     void startNode() throws IOException {
-        node = new LoopbackNode(this::answerRequest);
+        node = new LoopbackNode(this::respondToRequest);
     }
 
     @AfterEach
@@ -40,7 +40,7 @@ class NettyClientTest {
     }
 
     /** A read returns its key as the value, and a write returns its request number as the revision. */
-    private Response.Builder answerRequest(Request request) {
+    private Response.Builder respondToRequest(Request request) {
         Response.Builder response = Response.newBuilder();
         if (request.hasRange()) {
             response.getRangeBuilder()

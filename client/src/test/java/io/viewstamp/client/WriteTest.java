@@ -111,7 +111,7 @@ class WriteTest extends ScriptedTest {
     }
 
     @Test
-    void evictionOfFirstAttemptsIsInvisible() {
+    void firstAttemptsAreResentAfterEviction() {
         List<CompletableFuture<Long>> futures = startPuts(2);
         a.takeWrites().get(0).reject(FailureCode.CLIENT_EVICTED);
         a.takeCommand(Command.BodyCase.UNREGISTER_CLIENT).reject(FailureCode.CLIENT_EVICTED);

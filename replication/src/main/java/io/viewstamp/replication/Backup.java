@@ -25,7 +25,7 @@ final class Backup implements Role {
     private @Nullable StateTransfer transfer;
     private @Nullable BackupReadRounds readRounds;
     private long acknowledgedOpNumber;
-    private long lastHeardMillis;
+    private long lastMessageMillis;
     private long pingStartMillis = NONE;
     private boolean pingTimedOut;
 
@@ -38,7 +38,7 @@ final class Backup implements Role {
         primary = context.getPrimary();
         suspicions = new Suspicions(context);
         pingTimer = new RetryTimer(context.clock);
-        lastHeardMillis = context.clock.getMillis();
+        lastMessageMillis = context.clock.getMillis();
     }
 
     @Override
@@ -96,7 +96,7 @@ final class Backup implements Role {
                 return;
             }
         }
-        lastHeardMillis = context.clock.getMillis();
+        lastMessageMillis = context.clock.getMillis();
         pingStartMillis = NONE;
         pingTimedOut = false;
     }
@@ -177,13 +177,14 @@ final class Backup implements Role {
                 pingTimedOut = true;
                 context.host.onEvent(ProtocolEvent.PRIMARY_PING_TIMED_OUT);
             }
-        } else if (isExpectingPrimary() && context.clock.getMillisSince(lastHeardMillis) > Timeouts.MAX_RETRY_MILLIS) {
+        } else if (isExpectingPrimary()
+                && context.clock.getMillisSince(lastMessageMillis) > Timeouts.MAX_RETRY_MILLIS) {
             pingPrimary();
         }
         suspicions.update(isSuspecting());
     }
 
-    /** Returns true while the primary owes a commit number, or the first entry of the epoch. */
+    /** Returns true while the log has uncommitted entries, or lacks the first entry of the epoch. */
     private boolean isExpectingPrimary() {
         return state.getOpNumber() > state.getCommitNumber()
                 || state.getOpNumber() == context.metadata.configuration.startOpNumber();

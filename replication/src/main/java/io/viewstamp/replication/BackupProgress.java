@@ -35,7 +35,7 @@ final class BackupProgress {
     private long commitNumber;
     private long waitingSinceMillis = NOT_WAITING;
 
-    /** Since when the backup has owed a sync while the failure detector reported its node. */
+    /** The start of the period in which the backup has had unsynced entries and an unreachable node. */
     private long stalledSinceMillis = NOT_WAITING;
 
     /** The backup's latest read round, until it is answered. */
@@ -75,12 +75,12 @@ final class BackupProgress {
     /** A backup with a stalled disk still answers, but must not count toward the quorum of a primary that cannot commit. */
     boolean isResponsive() {
         if (stalledSinceMillis != NOT_WAITING
-                && context.clock.getMillisSince(stalledSinceMillis) >= Timeouts.BACKUP_SILENCE_MILLIS) {
+                && context.clock.getMillisSince(stalledSinceMillis) >= Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS) {
             return false;
         }
         long timeoutMillis = context.host.isReachable(node)
-                ? Timeouts.BACKUP_SILENCE_MILLIS
-                : Timeouts.UNREACHABLE_BACKUP_SILENCE_MILLIS;
+                ? Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS
+                : Timeouts.UNREACHABLE_BACKUP_RESPONSE_TIMEOUT_MILLIS;
         return waitingSinceMillis == NOT_WAITING || context.clock.getMillisSince(waitingSinceMillis) < timeoutMillis;
     }
 

@@ -20,7 +20,7 @@ final class BulkReplyMonitor {
 
     private boolean replyLost;
     private long progressMillis;
-    private long lastEvidenceMillis;
+    private long lastObservationMillis;
 
     BulkReplyMonitor(ReplicaContext context, String source, long firstProbeMillis) {
         this.context = context;
@@ -31,7 +31,7 @@ final class BulkReplyMonitor {
 
     void recordProgress() {
         progressMillis = context.clock.getMillis();
-        lastEvidenceMillis = progressMillis;
+        lastObservationMillis = progressMillis;
         probeTimer.reset();
     }
 
@@ -43,8 +43,8 @@ final class BulkReplyMonitor {
     }
 
     /** Returns the time since the last progress or, while a reply is still queued, since the source last answered. */
-    long getSilenceMillis() {
-        return context.clock.getMillisSince(lastEvidenceMillis);
+    long getResponseDelayMillis() {
+        return context.clock.getMillisSince(lastObservationMillis);
     }
 
     /** Sends a probe if one is due. Returns true if the caller must repeat its unanswered requests. */
@@ -69,11 +69,11 @@ final class BulkReplyMonitor {
         }
         if (reply.isBulk()) {
             // A source that answers probes but no requests must still cause a stall.
-            lastEvidenceMillis = progressMillis;
+            lastObservationMillis = progressMillis;
             probeId = 0;
             replyLost = true;
         } else {
-            lastEvidenceMillis = context.clock.getMillis();
+            lastObservationMillis = context.clock.getMillis();
         }
     }
 }

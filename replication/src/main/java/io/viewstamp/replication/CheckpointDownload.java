@@ -118,9 +118,9 @@ final class CheckpointDownload {
     /** Retransmits requests. Returns false once the download has failed. */
     boolean tick() {
         if (receivedBytes < sizeBytes) {
-            long silenceMillis = monitor.getSilenceMillis();
-            failed |= silenceMillis >= Timeouts.DOWNLOAD_STALL_MILLIS
-                    || (silenceMillis >= RETRY_MILLIS && !context.host.isReachable(source));
+            long responseDelayMillis = monitor.getResponseDelayMillis();
+            failed |= responseDelayMillis >= Timeouts.DOWNLOAD_STALL_MILLIS
+                    || (responseDelayMillis >= RETRY_MILLIS && !context.host.isReachable(source));
             if (monitor.pollLoss()) {
                 requestedBytes = receivedBytes;
                 requestChunks();

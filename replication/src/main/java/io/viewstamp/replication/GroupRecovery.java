@@ -46,10 +46,10 @@ final class GroupRecovery {
     }
 
     void onMessage(String sender, Message message) {
-        if (message instanceof DoGroupRecovery answer) {
-            if (answer.nonce() == proposal.nonce() && participants.contains(sender)) {
-                votes.add(sender, answer.position());
-                if (answer.stateLost()) {
+        if (message instanceof DoGroupRecovery response) {
+            if (response.nonce() == proposal.nonce() && participants.contains(sender)) {
+                votes.add(sender, response.position());
+                if (response.stateLost()) {
                     lostMembers.add(sender);
                 }
             }

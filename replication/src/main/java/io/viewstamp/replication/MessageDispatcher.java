@@ -177,7 +177,7 @@ final class MessageDispatcher {
         switch (message) {
             // A poll must not disrupt a working view, so its view is ignored.
             case RecoveryPoll poll -> {
-                answerPoll(sender, poll);
+                respondToPoll(sender, poll);
                 return;
             }
             case RecoveryPollResponse _ -> {
@@ -199,8 +199,8 @@ final class MessageDispatcher {
         }
         if (currentView || message instanceof NewState || message instanceof CheckpointOffer) {
             switch (message) {
-                case Recovery request -> answerRecovery(sender, request);
-                case StartGroupRecovery proposal -> answerGroupRecovery(sender, proposal);
+                case Recovery request -> respondToRecovery(sender, request);
+                case StartGroupRecovery proposal -> respondToGroupRecovery(sender, proposal);
                 default -> role.onMessage(sender, envelope);
             }
         } else if (metadata.mode == Mode.MEMBER) {
@@ -208,7 +208,7 @@ final class MessageDispatcher {
         }
     }
 
-    private void answerPoll(String sender, RecoveryPoll poll) {
+    private void respondToPoll(String sender, RecoveryPoll poll) {
         Role role = transitions.getRole();
         RecoveryPhase phase = role instanceof Recovering recovering ? recovering.getPhase() : RecoveryPhase.RECOVERED;
         context.send(sender, new RecoveryPollResponse(poll.nonce(), phase, hasLostState(), context.copyIncarnations()));
@@ -219,7 +219,7 @@ final class MessageDispatcher {
         return metadata.mode == Mode.RECOVERING && metadata.stateLost;
     }
 
-    private void answerRecovery(String sender, Recovery request) {
+    private void respondToRecovery(String sender, Recovery request) {
         if (metadata.declaredLost.remove(sender)) {
             context.state.persist();
         }
@@ -234,14 +234,14 @@ final class MessageDispatcher {
         }
     }
 
-    private void answerGroupRecovery(String sender, StartGroupRecovery proposal) {
+    private void respondToGroupRecovery(String sender, StartGroupRecovery proposal) {
         Role role = transitions.getRole();
         if (role.getStatus() == ReplicaStatus.NORMAL || !context.isPrimary(sender) || !context.incarnationChosen) {
             return;
         }
         // With any other vector the answer aborts the round, and this incarnation has not taken part.
         if (role instanceof Recovering recovering && Arrays.equals(proposal.incarnations(), metadata.incarnations)) {
-            recovering.onGroupRecoveryAnswered();
+            recovering.onGroupRecoveryResponseSent();
         }
         context.send(
                 sender,

@@ -41,7 +41,7 @@ final class Metadata {
      * Recovery ended with a log whose last entry is a reconfiguration. An earlier incarnation may have entered the
      * next epoch and voted there, so this one must recover again in that epoch.
      */
-    boolean nextEpochForgotten;
+    boolean nextEpochRequiresRecovery;
 
     /** Members whose state an operator has declared lost, in this epoch. */
     final TreeSet<String> declaredLost = new TreeSet<>();
@@ -58,7 +58,7 @@ final class Metadata {
         view = 0;
         lastNormalView = 0;
         incarnations = getInitialIncarnations(next);
-        nextEpochForgotten = false;
+        nextEpochRequiresRecovery = false;
         declaredLost.clear();
     }
 
@@ -76,7 +76,7 @@ final class Metadata {
             MessageCodec.writeIncarnations(incarnations, output);
             output.writeLong(learnerIncarnation);
             output.writeBoolean(stateLost);
-            output.writeBoolean(nextEpochForgotten);
+            output.writeBoolean(nextEpochRequiresRecovery);
             MessageCodec.writeNames(List.copyOf(declaredLost), output);
         });
     }
@@ -93,7 +93,7 @@ final class Metadata {
             metadata.incarnations = MessageCodec.readIncarnations(input);
             metadata.learnerIncarnation = input.readLong();
             metadata.stateLost = input.readBoolean();
-            metadata.nextEpochForgotten = input.readBoolean();
+            metadata.nextEpochRequiresRecovery = input.readBoolean();
             metadata.declaredLost.addAll(MessageCodec.readNames(input));
             return metadata;
         } catch (IOException e) {

@@ -30,7 +30,7 @@ final class Recovering implements Role {
     private @Nullable GroupRecovery groupRecovery;
 
     /** When this incarnation last answered a group recovery of the current view. Volatile, unlike the promise. */
-    private long answeredMillis = NONE;
+    private long responseMillis = NONE;
 
     private boolean refusalReported;
 
@@ -50,9 +50,9 @@ final class Recovering implements Role {
         if (!context.incarnationChosen) {
             return RecoveryPhase.READING_INCARNATION;
         }
-        boolean answeredRecently =
-                answeredMillis != NONE && context.clock.getMillisSince(answeredMillis) < Timeouts.GROUP_RECOVERY_MILLIS;
-        return transfer != null || groupRecovery != null || answeredRecently
+        boolean respondedRecently =
+                responseMillis != NONE && context.clock.getMillisSince(responseMillis) < Timeouts.GROUP_RECOVERY_MILLIS;
+        return transfer != null || groupRecovery != null || respondedRecently
                 ? RecoveryPhase.IN_PROGRESS
                 : RecoveryPhase.WAITING;
     }
@@ -88,7 +88,7 @@ final class Recovering implements Role {
                 }
             }
             case StartView startView -> {
-                if (transfer == null && answeredMillis != NONE && context.isPrimary(sender)) {
+                if (transfer == null && responseMillis != NONE && context.isPrimary(sender)) {
                     transfer = StateTransfer.fetchStartedView(context, startView);
                 }
             }
@@ -103,8 +103,8 @@ final class Recovering implements Role {
         advance();
     }
 
-    void onGroupRecoveryAnswered() {
-        answeredMillis = context.clock.getMillis();
+    void onGroupRecoveryResponseSent() {
+        responseMillis = context.clock.getMillis();
     }
 
     private void advance() {
@@ -140,11 +140,11 @@ final class Recovering implements Role {
     }
 
     private void proposeIfBlocked() {
-        switch (poller.evaluate()) {
+        switch (poller.evaluateGroupRecovery()) {
             case WAIT -> {}
             case PROPOSE -> {
                 List<String> participants = context.getOtherMembers().stream()
-                        .filter(poller::hasAnswered)
+                        .filter(poller::hasResponded)
                         .toList();
                 long highestView = poller.getHighestView();
                 forgetView();
@@ -169,7 +169,7 @@ final class Recovering implements Role {
         abortGroupRecovery();
         responses.clear();
         transfer = null;
-        answeredMillis = NONE;
+        responseMillis = NONE;
         retryTimer.reset();
     }
 
@@ -215,6 +215,6 @@ final class Recovering implements Role {
 
     @Override
     public boolean isLogSourceFor(String node) {
-        return answeredMillis != NONE && context.isPrimary(node);
+        return responseMillis != NONE && context.isPrimary(node);
     }
 }

@@ -13,60 +13,60 @@ final class RecoveryPoller {
         TOO_MANY_LOSSES
     }
 
-    private record Answer(RecoveryPhase phase, boolean stateLost, long view, long receivedMillis) {}
+    private record Reply(RecoveryPhase phase, boolean stateLost, long view, long receivedMillis) {}
 
     private final ReplicaContext context;
-    private final Map<String, Answer> answers = new TreeMap<>();
+    private final Map<String, Reply> responses = new TreeMap<>();
 
     RecoveryPoller(ReplicaContext context) {
         this.context = context;
     }
 
     void add(String member, long view, RecoveryPollResponse response) {
-        answers.put(member, new Answer(response.phase(), response.stateLost(), view, context.clock.getMillis()));
+        responses.put(member, new Reply(response.phase(), response.stateLost(), view, context.clock.getMillis()));
     }
 
     void clear() {
-        answers.clear();
+        responses.clear();
     }
 
     /** Returns true once some answer must have carried the highest incarnation that this member ever voted with. */
     boolean knowsOwnIncarnation() {
-        return countRecovered() >= context.getQuorumSize() || hasAllAnswers();
+        return countRecovered() >= context.getQuorumSize() || hasAllResponses();
     }
 
     private long countRecovered() {
-        return answers.values().stream()
-                .filter(answer -> answer.phase() == RecoveryPhase.RECOVERED)
+        return responses.values().stream()
+                .filter(reply -> reply.phase() == RecoveryPhase.RECOVERED)
                 .count();
     }
 
-    private boolean hasAllAnswers() {
+    private boolean hasAllResponses() {
         return context.getOtherMembers().stream()
-                .allMatch(member -> answers.containsKey(member) || context.metadata.declaredLost.contains(member));
+                .allMatch(member -> responses.containsKey(member) || context.metadata.declaredLost.contains(member));
     }
 
-    boolean hasAnswered(String member) {
-        return answers.containsKey(member);
+    boolean hasResponded(String member) {
+        return responses.containsKey(member);
     }
 
     /**
      * Group recovery disrupts a view, so it is proposed only when all members have answered recently and too few of
      * them have recovered to form a quorum. The first waiting member with intact state proposes it.
      */
-    Verdict evaluate() {
-        answers.values()
-                .removeIf(answer ->
-                        context.clock.getMillisSince(answer.receivedMillis()) > Timeouts.RECOVERING_HINT_MILLIS);
-        if (!hasAllAnswers() || countRecovered() >= context.getQuorumSize()) {
+    Verdict evaluateGroupRecovery() {
+        responses
+                .values()
+                .removeIf(reply ->
+                        context.clock.getMillisSince(reply.receivedMillis()) > Timeouts.RECOVERING_HINT_MILLIS);
+        if (!hasAllResponses() || countRecovered() >= context.getQuorumSize()) {
             return Verdict.WAIT;
         }
         if (context.getMembers().stream().filter(this::hasLostState).count() >= context.getQuorumSize()) {
             return Verdict.TOO_MANY_LOSSES;
         }
-        boolean allWaiting = answers.values().stream()
-                .allMatch(
-                        answer -> answer.phase() == RecoveryPhase.RECOVERED || answer.phase() == RecoveryPhase.WAITING);
+        boolean allWaiting = responses.values().stream()
+                .allMatch(reply -> reply.phase() == RecoveryPhase.RECOVERED || reply.phase() == RecoveryPhase.WAITING);
         boolean proposer = context.getMembers().stream()
                 .filter(member -> !hasLostState(member) && !hasRecovered(member))
                 .findFirst()
@@ -76,19 +76,19 @@ final class RecoveryPoller {
     }
 
     private boolean hasRecovered(String member) {
-        Answer answer = answers.get(member);
-        return answer != null && answer.phase() == RecoveryPhase.RECOVERED;
+        Reply reply = responses.get(member);
+        return reply != null && reply.phase() == RecoveryPhase.RECOVERED;
     }
 
     private boolean hasLostState(String member) {
         if (member.equals(context.self)) {
             return context.metadata.stateLost;
         }
-        Answer answer = answers.get(member);
-        return answer == null || answer.stateLost();
+        Reply reply = responses.get(member);
+        return reply == null || reply.stateLost();
     }
 
     long getHighestView() {
-        return answers.values().stream().mapToLong(Answer::view).reduce(context.metadata.view, Math::max);
+        return responses.values().stream().mapToLong(Reply::view).reduce(context.metadata.view, Math::max);
     }
 }

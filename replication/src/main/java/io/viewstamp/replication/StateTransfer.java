@@ -85,10 +85,11 @@ final class StateTransfer {
         if (isComplete() || isDownloading()) {
             return false;
         }
-        long silenceMillis = monitor.getSilenceMillis();
+        long responseDelayMillis = monitor.getResponseDelayMillis();
         return exhausted
-                || silenceMillis >= timeoutMillis
-                || (silenceMillis >= Timeouts.UNREACHABLE_BACKUP_SILENCE_MILLIS && !context.host.isReachable(source));
+                || responseDelayMillis >= timeoutMillis
+                || (responseDelayMillis >= Timeouts.UNREACHABLE_BACKUP_RESPONSE_TIMEOUT_MILLIS
+                        && !context.host.isReachable(source));
     }
 
     void onMessage(String sender, Message message) {

@@ -17,10 +17,10 @@ final class Timeouts {
     static final long VIEW_CHANGE_MILLIS = 1_000;
 
     /** After this long without an answer a backup does not count toward the primary's quorum. */
-    static final long BACKUP_SILENCE_MILLIS = 3_000;
+    static final long BACKUP_RESPONSE_TIMEOUT_MILLIS = 3_000;
 
     /** The same, when the failure detector reports the backup's node as unreachable. */
-    static final long UNREACHABLE_BACKUP_SILENCE_MILLIS = 300;
+    static final long UNREACHABLE_BACKUP_RESPONSE_TIMEOUT_MILLIS = 300;
 
     /** A member counts as recovering for this long after its last poll. */
     static final long RECOVERING_HINT_MILLIS = 3 * MAX_RETRY_MILLIS;

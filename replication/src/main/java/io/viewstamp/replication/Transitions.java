@@ -124,13 +124,13 @@ final class Transitions {
         Metadata metadata = context.metadata;
         if (metadata.mode == Mode.RECOVERING) {
             metadata.mode = Mode.MEMBER;
-            metadata.nextEpochForgotten = true;
+            metadata.nextEpochRequiresRecovery = true;
             recoveryUnsynced = true;
             context.host.onEvent(ProtocolEvent.RECOVERY_COMPLETED);
         }
         // A view's log holds every committed entry. Without a reconfiguration in it, no later epoch had begun.
         if (context.state.getNextConfiguration() == null) {
-            metadata.nextEpochForgotten = false;
+            metadata.nextEpochRequiresRecovery = false;
             metadata.stateLost = false;
         }
         metadata.lastNormalView = metadata.view;
@@ -182,7 +182,7 @@ final class Transitions {
             case LEARNER -> !Learner.isSameDisk(metadata.learnerIncarnation, namedIncarnation);
             case RETIRING, RETIRED -> true;
         };
-        boolean memoryIntact = metadata.mode != Mode.RECOVERING && !metadata.nextEpochForgotten;
+        boolean memoryIntact = metadata.mode != Mode.RECOVERING && !metadata.nextEpochRequiresRecovery;
         if (named && memoryIntact) {
             metadata.stateLost = false;
             return Mode.MEMBER;

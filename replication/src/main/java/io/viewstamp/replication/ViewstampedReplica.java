@@ -61,14 +61,14 @@ public final class ViewstampedReplica implements Replica {
         var replica = new ViewstampedReplica(host, Metadata.decode(stored.metadata()));
         replica.state.load(stored);
         if (stored.condition() != StoredReplica.Condition.CURRENT) {
-            replica.distrustDisk(stored.condition());
+            replica.markRecoveryRequired(stored.condition());
         } else if (replica.metadata.mode == Mode.MEMBER) {
             host.onEvent(ProtocolEvent.RESUMED_FROM_DISK);
         }
         return replica.start(false);
     }
 
-    private void distrustDisk(StoredReplica.Condition condition) {
+    private void markRecoveryRequired(StoredReplica.Condition condition) {
         metadata.stateLost |= condition != StoredReplica.Condition.UNVERIFIED;
         switch (metadata.mode) {
             case MEMBER, RECOVERING -> metadata.mode = Mode.RECOVERING;

@@ -53,8 +53,8 @@ class NormalOperationTest extends ScriptedGroupTest {
         var first = group.startRead(a);
         group.runUntilIdle();
         assertThat(group.held).hasSize(1);
-        String silentBackup = group.held.getFirst().to();
-        group.holdRule = packet -> packet.to().equals(silentBackup);
+        String unresponsiveBackup = group.held.getFirst().to();
+        group.holdRule = packet -> packet.to().equals(unresponsiveBackup);
         group.run(3 * TestGroup.TICK_MILLIS);
         assertThat(first).isTrue();
 

@@ -151,7 +151,7 @@ class RandomScheduleTest {
             boolean retired = metadata.mode == Metadata.Mode.RETIRED
                     && metadata.configuration.epoch() > lossEpochs.get(node.name);
             return metadata.configuration.equals(configurations.getLast())
-                    && !metadata.nextEpochForgotten
+                    && !metadata.nextEpochRequiresRecovery
                     && (metadata.mode == Metadata.Mode.MEMBER || retired)
                     && group.findPrimary() != null
                     && group.findPrimary().replica.isAcceptingCommands()

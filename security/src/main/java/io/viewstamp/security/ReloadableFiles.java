@@ -26,7 +26,7 @@ final class ReloadableFiles<T> {
     private volatile T value;
     private byte[][] appliedContents;
     private byte[][] previousContents;
-    private String loggedProblem = "";
+    private String loggedErrorMessage = "";
 
     ReloadableFiles(List<Path> files, Parser<T> parser) throws IOException {
         this.files = files;
@@ -51,7 +51,7 @@ final class ReloadableFiles<T> {
             boolean stable = Arrays.deepEquals(contents, previousContents);
             previousContents = contents;
             if (Arrays.deepEquals(contents, appliedContents)) {
-                loggedProblem = "";
+                loggedErrorMessage = "";
             } else if (stable || !requireStable) {
                 value = parser.parseContents(contents);
                 appliedContents = contents;
@@ -59,8 +59,8 @@ final class ReloadableFiles<T> {
             }
         } catch (IOException | RuntimeException e) {
             String problem = String.valueOf(e.getMessage());
-            if (!problem.equals(loggedProblem)) {
-                loggedProblem = problem;
+            if (!problem.equals(loggedErrorMessage)) {
+                loggedErrorMessage = problem;
                 LOG.error("Cannot reload, so the previous version stays in use: {}", problem);
             }
         }

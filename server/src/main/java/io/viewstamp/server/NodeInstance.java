@@ -260,7 +260,8 @@ public final class NodeInstance {
 
         private void postToOwner(Loop loop, long groupId, Runnable task) throws IOException {
             if (!loop.tryPost(getOwner(groupId).getLoop(), 1, MAX_FORWARDED_MESSAGE_COUNT, task)) {
-                throw new IOException("the event loop of group " + groupId + " is behind");
+                throw new IOException("the event loop of group " + groupId + " has reached its limit of "
+                        + MAX_FORWARDED_MESSAGE_COUNT + " queued messages");
             }
         }
 

@@ -34,7 +34,7 @@ final class Watches {
     /** A response that has reached this size gets no further revision. */
     private static final int MAX_BATCH_BYTES = 64 * 1024;
 
-    private static final int MAX_SILENT_PROGRESS_ROUNDS = 4;
+    private static final int MAX_MISSED_PROGRESS_ROUNDS = 4;
 
     /** A client suspends a watch by cancelling it, but only once it has a backlog. */
     private static final int MIN_BACKLOG_BYTES = 32 * 1024;
@@ -209,7 +209,7 @@ final class Watches {
             for (Watch watch : group.watches) {
                 watch.recentlySentBytes /= 2;
                 boolean isDue =
-                        ++watch.silentRoundCount > MAX_SILENT_PROGRESS_ROUNDS || watch.nextRevision <= middleRevision;
+                        ++watch.missedRoundCount > MAX_MISSED_PROGRESS_ROUNDS || watch.nextRevision <= middleRevision;
                 if (isDue && watch.nextRevision <= keys.getRevision()) {
                     watch.sendProgress();
                 }
@@ -352,7 +352,7 @@ final class Watches {
         /** Halved about once a second. */
         private long recentlySentBytes;
 
-        private int silentRoundCount;
+        private int missedRoundCount;
         private boolean isProgressRequested;
 
         /** Another watch's step has advanced this one, which therefore skips its own turn. */
@@ -561,7 +561,7 @@ final class Watches {
 
         private void sendResponse(WatchResponse response) {
             nextRevision = response.getCompleteRevision() + 1;
-            silentRoundCount = 0;
+            missedRoundCount = 0;
             recentlySentBytes += response.getSerializedSize();
             Response.Builder frame = Response.newBuilder().setWatch(response);
             if (withheldEvents != null) {

@@ -1,7 +1,6 @@
 package io.viewstamp.testkit;
 
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
-import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
@@ -60,15 +59,6 @@ class ArchitectureTest {
     }
 
     @Test
-    void serverPackagesFormNoCycle() {
-        slices().matching("io.viewstamp.(**)")
-                .that(describe("in the server", slice -> slice.getNamePart(1).startsWith("server")))
-                .should()
-                .beFreeOfCycles()
-                .check(CLASSES);
-    }
-
-    @Test
     void protocolCoresOpenNoFileOrSocket() {
         noClasses()
                 .that()
@@ -102,11 +92,11 @@ class ArchitectureTest {
 
     /** The builder is a documented name in the API's package, and has to create the implementation. */
     @Test
-    void clientPackagesAreFreeOfCycles() {
+    void packagesAreFreeOfCycles() {
         slices().matching("io.viewstamp.(**)")
                 .should()
                 .beFreeOfCycles()
                 .ignoreDependency(equivalentTo(ClientBuilder.class), alwaysTrue())
-                .check(CLASSES.that(resideInAPackage("io.viewstamp.client..")));
+                .check(CLASSES);
     }
 }

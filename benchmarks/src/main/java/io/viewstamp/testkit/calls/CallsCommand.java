@@ -90,9 +90,9 @@ public final class CallsCommand implements Callable<Integer> {
                 }
                 scales.forEach(scale -> runSuite(cluster, suite, scale, output));
             }
-            Answers.checkEqual("unexpected node exits", List.of(), cluster.getUnexpectedExits());
+            Responses.checkEqual("unexpected node exits", List.of(), cluster.getUnexpectedExits());
             return 0;
-        } catch (Answers.WrongAnswerException e) {
+        } catch (Responses.WrongResponseException e) {
             spec.commandLine().getErr().println("violation: " + e.getMessage());
             return 1;
         }

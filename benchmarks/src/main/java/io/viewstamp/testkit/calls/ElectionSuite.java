@@ -1,8 +1,8 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
-import static io.viewstamp.testkit.calls.Answers.callConcurrently;
-import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.Responses.awaitResponse;
+import static io.viewstamp.testkit.calls.Responses.callConcurrently;
+import static io.viewstamp.testkit.calls.Responses.checkEqual;
 import static io.viewstamp.testkit.calls.SessionSuite.TTL;
 import static io.viewstamp.testkit.calls.SessionSuite.getLeaseId;
 import static io.viewstamp.testkit.calls.SessionSuite.grantLease;
@@ -44,7 +44,7 @@ final class ElectionSuite {
             Polling.waitUntil(
                     "all candidates to wait",
                     SuiteRun.TIMEOUT,
-                    () -> awaitAnswer(run.namespace.getRaw().call(getLeader))
+                    () -> awaitResponse(run.namespace.getRaw().call(getLeader))
                                     .getLeader()
                                     .getWaitingCandidateCount()
                             == candidateCount - 1);
@@ -55,15 +55,15 @@ final class ElectionSuite {
                 candidateCount,
                 handoffCount,
                 index -> {
-                    awaitAnswer(campaigns.get(index)).resign();
-                    return awaitAnswer(campaigns.get(index + 1));
+                    awaitResponse(campaigns.get(index)).resign();
+                    return awaitResponse(campaigns.get(index + 1));
                 },
                 (successor, index) -> {
                     checkEqual(
                             "whether the token grew",
                             true,
                             successor.getToken()
-                                    > awaitAnswer(campaigns.get(index)).getToken());
+                                    > awaitResponse(campaigns.get(index)).getToken());
                     checkGrantCount(campaigns, index + 2L);
                 });
     }
@@ -98,9 +98,10 @@ final class ElectionSuite {
                     run.etcd.call(
                             EtcdMethods.RESIGN,
                             Etcd.ResignRequest.newBuilder()
-                                    .setLeader(awaitAnswer(campaigns.get(index)).getLeader())
+                                    .setLeader(
+                                            awaitResponse(campaigns.get(index)).getLeader())
                                     .build());
-                    return awaitAnswer(campaigns.get(index + 1));
+                    return awaitResponse(campaigns.get(index + 1));
                 },
                 (successor, index) -> {
                     checkEqual(

@@ -1,6 +1,6 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
+import static io.viewstamp.testkit.calls.Responses.awaitResponse;
 import static io.viewstamp.testkit.calls.SuiteRun.formatKey;
 
 import com.google.protobuf.ByteString;
@@ -37,7 +37,7 @@ record JavaKeyApi(Namespace namespace) implements KeyApi {
                 .setKey(range.start())
                 .setRangeEnd(range.end())
                 .setCountOnly(true);
-        return awaitAnswer(namespace
+        return awaitResponse(namespace
                         .getRaw()
                         .call(Request.newBuilder().setRange(request).build()))
                 .getRange()

@@ -1,6 +1,6 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.Responses.checkEqual;
 import static io.viewstamp.testkit.calls.SuiteRun.ALL_KEYS;
 import static io.viewstamp.testkit.calls.SuiteRun.formatKey;
 import static io.viewstamp.testkit.calls.SuiteRun.formatValue;

@@ -1,8 +1,8 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
-import static io.viewstamp.testkit.calls.Answers.callConcurrently;
-import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.Responses.awaitResponse;
+import static io.viewstamp.testkit.calls.Responses.callConcurrently;
+import static io.viewstamp.testkit.calls.Responses.checkEqual;
 import static io.viewstamp.testkit.calls.SuiteRun.formatKey;
 import static io.viewstamp.testkit.calls.SuiteRun.formatValue;
 
@@ -131,7 +131,7 @@ final class SessionSuite {
     static void renewSessions(SuiteRun run, List<Session> sessions) {
         RenewSessionsRequest.Builder renewal = RenewSessionsRequest.newBuilder();
         sessions.forEach(session -> renewal.addSessions(SessionRef.newBuilder().setSessionId(session.getId())));
-        awaitAnswer(run.namespace
+        awaitResponse(run.namespace
                 .getRaw()
                 .call(Request.newBuilder().setRenewSessions(renewal).build()));
     }

@@ -1,6 +1,6 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.Responses.checkEqual;
 import static io.viewstamp.testkit.calls.SessionSuite.TTL;
 
 import io.viewstamp.client.Namespace;
@@ -120,7 +120,7 @@ final class ShardSuite {
 
     private void stopWorker(Session session) {
         removeWorker(session);
-        Answers.awaitAnswer(session.closeAsync());
+        Responses.awaitResponse(session.closeAsync());
     }
 
     private synchronized void removeWorker(Session session) {

@@ -66,7 +66,7 @@ final class StallProbe implements AutoCloseable {
     }
 
     private void readAbsentKey() {
-        Answers.checkEqual("the probe's key", Optional.empty(), namespace.get("absent"));
+        Responses.checkEqual("the probe's key", Optional.empty(), namespace.get("absent"));
     }
 
     /** Rethrows the failure of any read. */
@@ -74,7 +74,7 @@ final class StallProbe implements AutoCloseable {
     public void close() {
         isClosed = true;
         try (client) {
-            Answers.awaitAnswer(ended);
+            Responses.awaitResponse(ended);
         } finally {
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }

@@ -1,8 +1,8 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
-import static io.viewstamp.testkit.calls.Answers.callConcurrently;
-import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.Responses.awaitResponse;
+import static io.viewstamp.testkit.calls.Responses.callConcurrently;
+import static io.viewstamp.testkit.calls.Responses.checkEqual;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.KeyRange;
@@ -164,7 +164,9 @@ final class SuiteRun implements AutoCloseable {
         try {
             String text = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             checkEqual(
-                    "exit code of " + command, 0, awaitAnswer(process.onExit()).exitValue());
+                    "exit code of " + command,
+                    0,
+                    awaitResponse(process.onExit()).exitValue());
             return text;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,8 +1,8 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
-import static io.viewstamp.testkit.calls.Answers.callConcurrently;
-import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.Responses.awaitResponse;
+import static io.viewstamp.testkit.calls.Responses.callConcurrently;
+import static io.viewstamp.testkit.calls.Responses.checkEqual;
 import static io.viewstamp.testkit.calls.SuiteRun.formatValue;
 
 import com.google.protobuf.ByteString;
@@ -124,7 +124,7 @@ final class WatchSuite {
                                         .setWatchId(watcher + 1L))
                                 .build());
             }
-            awaitAnswer(created);
+            awaitResponse(created);
         });
     }
 
@@ -146,14 +146,14 @@ final class WatchSuite {
             for (int index = 0; index < EVENT_COUNT; index++) {
                 long startNanos = System.nanoTime();
                 run.namespace.put(key, formatValue(index));
-                awaitAnswer(deliveries.get(index));
+                awaitResponse(deliveries.get(index));
                 samplesNanos[index] = System.nanoTime() - startNanos;
             }
             return samplesNanos;
         });
         run.timeOnce("100 puts until the last watcher", api, watcherCount, () -> {
             callConcurrently(EVENT_COUNT, index -> run.namespace.putAsync(key, formatValue(EVENT_COUNT + index)));
-            awaitAnswer(deliveries.getLast());
+            awaitResponse(deliveries.getLast());
         });
     }
 }

@@ -1,7 +1,7 @@
 package io.viewstamp.testkit.calls;
 
-import static io.viewstamp.testkit.calls.Answers.awaitAnswer;
-import static io.viewstamp.testkit.calls.Answers.checkEqual;
+import static io.viewstamp.testkit.calls.Responses.awaitResponse;
+import static io.viewstamp.testkit.calls.Responses.checkEqual;
 import static io.viewstamp.testkit.calls.SuiteRun.ALL_KEYS;
 import static io.viewstamp.testkit.calls.SuiteRun.formatKey;
 import static io.viewstamp.testkit.calls.SuiteRun.formatValue;
@@ -104,7 +104,7 @@ final class WriteSuite {
                     "the deleted count",
                     (long) keyCount,
                     run.namespace.delete(ALL_KEYS).deletedCount());
-            awaitAnswer(received);
+            awaitResponse(received);
         });
     }
 }

@@ -14,13 +14,13 @@ public interface DriverNamespace {
      *
      * @param value set only by a read of an existing key
      */
-    record Answer(long revision, boolean changed, @Nullable ByteString value, long modRevision) {
-        public static Answer written(long revision) {
-            return new Answer(revision, true, null, revision);
+    record Reply(long revision, boolean changed, @Nullable ByteString value, long modRevision) {
+        public static Reply written(long revision) {
+            return new Reply(revision, true, null, revision);
         }
     }
 
-    record Item(String key, Answer answer) {}
+    record Item(String key, Reply response) {}
 
     interface WatchListener {
         /** {@code value} is null for a deletion. */
@@ -39,16 +39,16 @@ public interface DriverNamespace {
     /** Returns whether pipelined writes take effect in call order. The checker then verifies it. */
     boolean preservesWriteOrder();
 
-    CompletableFuture<Answer> get(String key);
+    CompletableFuture<Reply> get(String key);
 
-    CompletableFuture<Answer> put(String key, ByteString value);
+    CompletableFuture<Reply> put(String key, ByteString value);
 
-    CompletableFuture<Answer> compareAndSet(String key, ByteString value, long expectedRevision);
+    CompletableFuture<Reply> compareAndSet(String key, ByteString value, long expectedRevision);
 
-    CompletableFuture<Answer> putFenced(String key, ByteString value, String election, long token);
+    CompletableFuture<Reply> putFenced(String key, ByteString value, String election, long token);
 
     /** Writes up to 128 keys at one revision. */
-    CompletableFuture<Answer> putAll(Map<String, ByteString> values);
+    CompletableFuture<Reply> putAll(Map<String, ByteString> values);
 
     /** Reads some of the keys that follow {@code afterKey}, in order. An empty list means that there are none. */
     CompletableFuture<List<Item>> scanAfter(String afterKey);

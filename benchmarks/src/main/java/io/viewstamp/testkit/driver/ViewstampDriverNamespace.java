@@ -48,46 +48,46 @@ final class ViewstampDriverNamespace implements DriverNamespace {
 
     /** Uses the protocol-level call, because the checker needs the namespace's revision. */
     @Override
-    public CompletableFuture<Answer> get(String key) {
+    public CompletableFuture<Reply> get(String key) {
         RangeRequest range =
                 RangeRequest.newBuilder().setKey(ByteString.copyFromUtf8(key)).build();
-        return mapAnswer(raw.call(Request.newBuilder().setRange(range).build()), ViewstampDriverNamespace::toAnswer);
+        return mapResponse(raw.call(Request.newBuilder().setRange(range).build()), ViewstampDriverNamespace::toReply);
     }
 
     /** Like {@code thenApply}, but without its CompletionException, whose stack trace dominates the cost of a failure. */
-    private static <T> CompletableFuture<Answer> mapAnswer(CompletableFuture<T> future, Function<T, Answer> mapper) {
-        CompletableFuture<Answer> answer = new CompletableFuture<>();
+    private static <T> CompletableFuture<Reply> mapResponse(CompletableFuture<T> future, Function<T, Reply> mapper) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
         var _ = future.handle((value, error) -> {
             try {
-                return error == null ? answer.complete(mapper.apply(value)) : answer.completeExceptionally(error);
+                return error == null ? reply.complete(mapper.apply(value)) : reply.completeExceptionally(error);
             } catch (RuntimeException e) {
-                return answer.completeExceptionally(e);
+                return reply.completeExceptionally(e);
             }
         });
-        return answer;
+        return reply;
     }
 
-    private static Answer toAnswer(Response response) {
+    private static Reply toReply(Response response) {
         RangeResponse range = response.getRange();
         if (range.getKeyValuesCount() == 0) {
-            return new Answer(range.getRevision(), false, null, 0);
+            return new Reply(range.getRevision(), false, null, 0);
         }
         KeyValue keyValue = range.getKeyValues(0);
-        return new Answer(range.getRevision(), false, keyValue.getValue(), keyValue.getModRevision());
+        return new Reply(range.getRevision(), false, keyValue.getValue(), keyValue.getModRevision());
     }
 
     @Override
-    public CompletableFuture<Answer> put(String key, ByteString value) {
-        return mapAnswer(namespace.putAsync(ByteString.copyFromUtf8(key), value), Answer::written);
+    public CompletableFuture<Reply> put(String key, ByteString value) {
+        return mapResponse(namespace.putAsync(ByteString.copyFromUtf8(key), value), Reply::written);
     }
 
     @Override
-    public CompletableFuture<Answer> compareAndSet(String key, ByteString value, long expectedRevision) {
-        return mapAnswer(
+    public CompletableFuture<Reply> compareAndSet(String key, ByteString value, long expectedRevision) {
+        return mapResponse(
                 namespace.compareAndSetAsync(ByteString.copyFromUtf8(key), value, expectedRevision),
                 result -> result.succeeded()
-                        ? Answer.written(result.revision())
-                        : new Answer(
+                        ? Reply.written(result.revision())
+                        : new Reply(
                                 result.revision(),
                                 false,
                                 null,
@@ -95,18 +95,18 @@ final class ViewstampDriverNamespace implements DriverNamespace {
     }
 
     @Override
-    public CompletableFuture<Answer> putFenced(String key, ByteString value, String election, long token) {
-        return mapAnswer(
+    public CompletableFuture<Reply> putFenced(String key, ByteString value, String election, long token) {
+        return mapResponse(
                 namespace.withFence(new FencingToken(election, token)).putAsync(ByteString.copyFromUtf8(key), value),
-                Answer::written);
+                Reply::written);
     }
 
     @Override
-    public CompletableFuture<Answer> putAll(Map<String, ByteString> values) {
+    public CompletableFuture<Reply> putAll(Map<String, ByteString> values) {
         Operation[] puts = values.entrySet().stream()
                 .map(entry -> Operation.put(ByteString.copyFromUtf8(entry.getKey()), entry.getValue()))
                 .toArray(Operation[]::new);
-        return namespace.commitAsync(Transaction.of(puts)).thenApply(result -> Answer.written(result.revision()));
+        return namespace.commitAsync(Transaction.of(puts)).thenApply(result -> Reply.written(result.revision()));
     }
 
     @Override
@@ -116,7 +116,7 @@ final class ViewstampDriverNamespace implements DriverNamespace {
                 .thenApply(page -> page.entries().stream()
                         .map(entry -> new Item(
                                 entry.keyString(),
-                                new Answer(page.revision(), false, entry.value(), entry.modRevision())))
+                                new Reply(page.revision(), false, entry.value(), entry.modRevision())))
                         .toList());
     }
 

@@ -53,23 +53,23 @@ final class EtcdDriverNamespace implements DriverNamespace {
     }
 
     @Override
-    public CompletableFuture<Answer> get(String key) {
+    public CompletableFuture<Reply> get(String key) {
         return sendRequest(
                         EtcdMethods.RANGE,
                         Etcd.RangeRequest.newBuilder().setKey(encodeKey(key)).build())
                 .thenApply(range -> range.getKvsCount() == 0
-                        ? new Answer(range.getHeader().getRevision(), false, null, 0)
-                        : toAnswer(range.getHeader(), range.getKvs(0)));
+                        ? new Reply(range.getHeader().getRevision(), false, null, 0)
+                        : toReply(range.getHeader(), range.getKvs(0)));
     }
 
     @Override
-    public CompletableFuture<Answer> put(String key, ByteString value) {
+    public CompletableFuture<Reply> put(String key, ByteString value) {
         return sendRequest(EtcdMethods.PUT, createPut(key, value).getPut())
-                .thenApply(response -> Answer.written(response.getHeader().getRevision()));
+                .thenApply(response -> Reply.written(response.getHeader().getRevision()));
     }
 
     @Override
-    public CompletableFuture<Answer> compareAndSet(String key, ByteString value, long expectedRevision) {
+    public CompletableFuture<Reply> compareAndSet(String key, ByteString value, long expectedRevision) {
         Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
                 .addCompare(Etcd.Compare.newBuilder()
                         .setKey(encodeKey(key))
@@ -84,10 +84,10 @@ final class EtcdDriverNamespace implements DriverNamespace {
         return sendRequest(EtcdMethods.TXN, txn).thenApply(response -> {
             long revision = response.getHeader().getRevision();
             if (response.getSucceeded()) {
-                return Answer.written(revision);
+                return Reply.written(revision);
             }
             Etcd.RangeResponse current = response.getResponses(0).getRange();
-            return new Answer(
+            return new Reply(
                     revision,
                     false,
                     null,
@@ -96,7 +96,7 @@ final class EtcdDriverNamespace implements DriverNamespace {
     }
 
     @Override
-    public CompletableFuture<Answer> putFenced(String key, ByteString value, String election, long token) {
+    public CompletableFuture<Reply> putFenced(String key, ByteString value, String election, long token) {
         Etcd.LeaderKey leader = requireNonNull(leaderKeys.get(new GrantId(election, token)));
         Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
                 .addCompare(Etcd.Compare.newBuilder()
@@ -109,16 +109,16 @@ final class EtcdDriverNamespace implements DriverNamespace {
             if (!response.getSucceeded()) {
                 throw new EtcdDriverClient.FenceException();
             }
-            return Answer.written(response.getHeader().getRevision());
+            return Reply.written(response.getHeader().getRevision());
         });
     }
 
     @Override
-    public CompletableFuture<Answer> putAll(Map<String, ByteString> values) {
+    public CompletableFuture<Reply> putAll(Map<String, ByteString> values) {
         Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
         values.forEach((key, value) -> txn.addSuccess(createPut(key, value)));
         return sendRequest(EtcdMethods.TXN, txn.build())
-                .thenApply(response -> Answer.written(response.getHeader().getRevision()));
+                .thenApply(response -> Reply.written(response.getHeader().getRevision()));
     }
 
     @Override
@@ -130,7 +130,7 @@ final class EtcdDriverNamespace implements DriverNamespace {
                 .build();
         return sendRequest(EtcdMethods.RANGE, request)
                 .thenApply(range -> range.getKvsList().stream()
-                        .map(keyValue -> new Item(decodeKey(keyValue.getKey()), toAnswer(range.getHeader(), keyValue)))
+                        .map(keyValue -> new Item(decodeKey(keyValue.getKey()), toReply(range.getHeader(), keyValue)))
                         .toList());
     }
 
@@ -215,7 +215,7 @@ final class EtcdDriverNamespace implements DriverNamespace {
                 .build();
     }
 
-    private static Answer toAnswer(Etcd.ResponseHeader header, Etcd.KeyValue keyValue) {
-        return new Answer(header.getRevision(), false, keyValue.getValue(), keyValue.getModRevision());
+    private static Reply toReply(Etcd.ResponseHeader header, Etcd.KeyValue keyValue) {
+        return new Reply(header.getRevision(), false, keyValue.getValue(), keyValue.getModRevision());
     }
 }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.testkit.driver.DriverClient;
 import io.viewstamp.testkit.driver.DriverNamespace;
-import io.viewstamp.testkit.driver.DriverNamespace.Answer;
+import io.viewstamp.testkit.driver.DriverNamespace.Reply;
 import io.viewstamp.testkit.history.Call;
 import io.viewstamp.testkit.history.Operation;
 import io.viewstamp.testkit.history.Outcome;
@@ -66,7 +66,7 @@ final class BulkClient {
     }
 
     /** Each attempt has new values and its own client name, so it is one transaction that is ordered with no other. */
-    private CompletableFuture<Answer> writeBatch(
+    private CompletableFuture<Reply> writeBatch(
             NamespacePlan namespace, DriverNamespace target, int firstKey, int endKey) {
         String batchName = clientName + "." + ++batchCount;
         Map<String, ByteString> values = new LinkedHashMap<>();
@@ -78,11 +78,11 @@ final class BulkClient {
             values.put(call.key(), context.plan.getValues().createValue(id));
             invocations.add(Operation.invoke(batchName, namespace.name(), 1, call, LoopContext.UNSCHEDULED, nowNanos));
         }
-        return target.putAll(values).whenComplete((answer, error) -> {
+        return target.putAll(values).whenComplete((response, error) -> {
             long completeNanos = System.nanoTime();
             DriverClient.Failure failure = error == null ? null : client.classifyError(error);
             Outcome outcome = failure == null ? Outcome.OK : failure.outcome();
-            Result result = failure == null ? context.toResult(answer) : Result.failure(failure.error());
+            Result result = failure == null ? context.toResult(response) : Result.failure(failure.error());
             invocations.forEach(put -> context.history.append(put.complete(outcome, result, completeNanos)));
         });
     }
@@ -97,7 +97,7 @@ final class BulkClient {
                         Futures.forEachInWindow(context.loop, missingKeys.iterator(), CONCURRENT_REQUESTS, key -> {
                             long invokeNanos = System.nanoTime();
                             return context.retry(() -> target.get(key))
-                                    .thenAccept(answer -> recordRead(namespace, key, answer, invokeNanos));
+                                    .thenAccept(response -> recordRead(namespace, key, response, invokeNanos));
                         }));
     }
 
@@ -107,7 +107,7 @@ final class BulkClient {
         return context.retry(() -> target.scanAfter(afterKey)).thenCompose(items -> {
             for (DriverNamespace.Item item : items) {
                 missingKeys.remove(item.key());
-                recordRead(namespace, item.key(), item.answer(), invokeNanos);
+                recordRead(namespace, item.key(), item.response(), invokeNanos);
             }
             return items.isEmpty()
                     ? CompletableFuture.completedFuture(null)
@@ -115,9 +115,9 @@ final class BulkClient {
         });
     }
 
-    private void recordRead(NamespacePlan namespace, String key, Answer answer, long invokeNanos) {
+    private void recordRead(NamespacePlan namespace, String key, Reply response, long invokeNanos) {
         context.history.append(
                 Operation.invoke(clientName, namespace.name(), 0, Call.get(key), LoopContext.UNSCHEDULED, invokeNanos)
-                        .complete(Outcome.OK, context.toResult(answer), System.nanoTime()));
+                        .complete(Outcome.OK, context.toResult(response), System.nanoTime()));
     }
 }

@@ -3,7 +3,7 @@ package io.viewstamp.testkit.load;
 import io.netty.channel.EventLoop;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverClient;
-import io.viewstamp.testkit.driver.DriverNamespace.Answer;
+import io.viewstamp.testkit.driver.DriverNamespace.Reply;
 import io.viewstamp.testkit.history.CompactHistoryWriter;
 import io.viewstamp.testkit.history.Result;
 import io.viewstamp.testkit.workload.LoadPlan;
@@ -71,12 +71,12 @@ final class LoopContext {
         return ++valueCount * settings.countLoops() + loopIndex;
     }
 
-    Result toResult(Answer answer) {
-        if (answer.value() != null) {
+    Result toResult(Reply response) {
+        if (response.value() != null) {
             return Result.found(
-                    answer.revision(), plan.getValues().identifyValue(answer.value()), answer.modRevision());
+                    response.revision(), plan.getValues().identifyValue(response.value()), response.modRevision());
         }
-        return answer.changed() ? Result.written(answer.revision()) : Result.atRevision(answer.revision());
+        return response.changed() ? Result.written(response.revision()) : Result.atRevision(response.revision());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.

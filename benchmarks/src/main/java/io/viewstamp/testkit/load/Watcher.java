@@ -34,8 +34,8 @@ final class Watcher implements DriverNamespace.WatchListener {
 
     CompletableFuture<Void> start() {
         return target.get(prefix)
-                .thenCompose(answer -> {
-                    progressRevision = answer.revision();
+                .thenCompose(response -> {
+                    progressRevision = response.revision();
                     record(Call.watch(++watchId, prefix), Result.atRevision(progressRevision));
                     return target.watchPrefix(prefix, progressRevision + 1, this);
                 })
@@ -49,7 +49,7 @@ final class Watcher implements DriverNamespace.WatchListener {
     CompletableFuture<Void> finish() {
         long deadlineNanos = System.nanoTime() + LoopContext.STEP_TIMEOUT_NANOS / 3;
         return context.retry(() -> target.get(prefix))
-                .thenCompose(answer -> awaitProgress(answer.revision(), deadlineNanos));
+                .thenCompose(response -> awaitProgress(response.revision(), deadlineNanos));
     }
 
     void stopRestarting() {

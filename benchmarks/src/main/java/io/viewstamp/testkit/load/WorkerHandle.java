@@ -3,7 +3,7 @@ package io.viewstamp.testkit.load;
 import com.google.protobuf.ByteString;
 import io.viewstamp.testkit.driver.DriverClient;
 import io.viewstamp.testkit.driver.DriverNamespace;
-import io.viewstamp.testkit.driver.DriverNamespace.Answer;
+import io.viewstamp.testkit.driver.DriverNamespace.Reply;
 import io.viewstamp.testkit.driver.DriverSession;
 import io.viewstamp.testkit.history.Call;
 import io.viewstamp.testkit.history.Operation;
@@ -234,14 +234,14 @@ final class WorkerHandle {
         Operation invocation =
                 createInvocation(call, target.preservesWriteOrder() ? ++lastSequence : 0, scheduledNanos);
         long recordOffset = context.history.append(invocation);
-        CompletableFuture<Answer> answer = switch (call.kind()) {
+        CompletableFuture<Reply> response = switch (call.kind()) {
             case CAS -> target.compareAndSet(call.key(), value, call.expectedRevision());
             default ->
                 call.isFencedWrite()
                         ? target.putFenced(call.key(), value, call.election(), call.token())
                         : target.put(call.key(), value);
         };
-        recordCompletion(answer, invocation, recordOffset, onDone);
+        recordCompletion(response, invocation, recordOffset, onDone);
     }
 
     private Operation createInvocation(Call call, long sequence, long scheduledNanos) {
@@ -249,11 +249,11 @@ final class WorkerHandle {
     }
 
     private void recordCompletion(
-            CompletableFuture<Answer> future, Operation invocation, long recordOffset, Runnable onDone) {
+            CompletableFuture<Reply> future, Operation invocation, long recordOffset, Runnable onDone) {
         pendingCount++;
-        future.handle((answer, error) -> {
+        future.handle((response, error) -> {
                     pendingCount--;
-                    Operation completed = complete(invocation, answer, error);
+                    Operation completed = complete(invocation, response, error);
                     boolean retrying = shouldRetry(completed);
                     Operation recorded = retrying ? completed.withScheduledNanos(LoopContext.UNSCHEDULED) : completed;
                     if (recordOffset == NOT_RECORDED) {
@@ -293,7 +293,7 @@ final class WorkerHandle {
         }
     }
 
-    private Operation complete(Operation invocation, Answer answer, @Nullable Throwable error) {
+    private Operation complete(Operation invocation, Reply response, @Nullable Throwable error) {
         long nowNanos = System.nanoTime();
         if (error != null) {
             DriverClient.Failure failure = client.classifyError(error);
@@ -304,7 +304,7 @@ final class WorkerHandle {
             return invocation.complete(failure.outcome(), Result.failure(failure.error()), nowNanos);
         }
         lastKey = invocation.call().key();
-        lastModRevision = answer.modRevision();
-        return invocation.complete(Outcome.OK, context.toResult(answer), nowNanos);
+        lastModRevision = response.modRevision();
+        return invocation.complete(Outcome.OK, context.toResult(response), nowNanos);
     }
 }

@@ -61,8 +61,8 @@ final class ZooKeeperNamespace implements DriverNamespace {
     }
 
     @Override
-    public CompletableFuture<Answer> get(String key) {
-        CompletableFuture<Answer> future = new CompletableFuture<>();
+    public CompletableFuture<Reply> get(String key) {
+        CompletableFuture<Reply> future = new CompletableFuture<>();
         ReplyHeader reply = new ReplyHeader();
         connection.readLatest(
                 getPath(key),
@@ -70,37 +70,37 @@ final class ZooKeeperNamespace implements DriverNamespace {
                 (code, _, _, data, stat) -> completeOnLoop(
                         future,
                         code,
-                        () -> new Answer(
+                        () -> new Reply(
                                 reply.getZxid(), false, UnsafeByteOperations.unsafeWrap(data), stat.getMzxid())));
         return future;
     }
 
     @Override
-    public CompletableFuture<Answer> put(String key, ByteString value) {
-        CompletableFuture<Answer> future = new CompletableFuture<>();
+    public CompletableFuture<Reply> put(String key, ByteString value) {
+        CompletableFuture<Reply> future = new CompletableFuture<>();
         connection.setData(
                 getPath(key),
                 value.toByteArray(),
                 -1,
-                (code, _, _, stat) -> completeOnLoop(future, code, () -> Answer.written(stat.getMzxid())),
+                (code, _, _, stat) -> completeOnLoop(future, code, () -> Reply.written(stat.getMzxid())),
                 null);
         return future;
     }
 
     /** Creates the keys. The last operation touches the parent, only to learn the transaction's zxid. */
     @Override
-    public CompletableFuture<Answer> putAll(Map<String, ByteString> values) {
+    public CompletableFuture<Reply> putAll(Map<String, ByteString> values) {
         List<Op> operations = new ArrayList<>();
         values.forEach((key, value) -> operations.add(
                 Op.create(getPath(key), value.toByteArray(), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT)));
         operations.add(Op.setData(parentPath, new byte[0], -1));
-        CompletableFuture<Answer> future = new CompletableFuture<>();
+        CompletableFuture<Reply> future = new CompletableFuture<>();
         connection.multi(
                 operations,
                 (code, _, _, results) -> completeOnLoop(
                         future,
                         code,
-                        () -> Answer.written(((OpResult.SetDataResult) results.getLast())
+                        () -> Reply.written(((OpResult.SetDataResult) results.getLast())
                                 .getStat()
                                 .getMzxid())),
                 null);
@@ -112,7 +112,7 @@ final class ZooKeeperNamespace implements DriverNamespace {
         return listKeys().thenCompose(_ -> {
             List<CompletableFuture<Item>> reads = keys.tailSet(afterKey, false).stream()
                     .limit(SCAN_PAGE_KEYS)
-                    .map(key -> get(key).thenApply(answer -> new Item(key, answer)))
+                    .map(key -> get(key).thenApply(response -> new Item(key, response)))
                     .toList();
             return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
                     .thenApply(_ -> reads.stream().map(CompletableFuture::join).toList());
@@ -130,12 +130,12 @@ final class ZooKeeperNamespace implements DriverNamespace {
     }
 
     @Override
-    public CompletableFuture<Answer> compareAndSet(String key, ByteString value, long expectedRevision) {
+    public CompletableFuture<Reply> compareAndSet(String key, ByteString value, long expectedRevision) {
         throw createUnsupportedError("compare-and-set");
     }
 
     @Override
-    public CompletableFuture<Answer> putFenced(String key, ByteString value, String election, long token) {
+    public CompletableFuture<Reply> putFenced(String key, ByteString value, String election, long token) {
         throw createUnsupportedError("fenced writes");
     }
 

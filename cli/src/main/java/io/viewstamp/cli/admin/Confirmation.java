@@ -23,17 +23,17 @@ final class Confirmation {
         }
         terminal.error().print(Text.escapeControls(warning) + " Continue? [y/N] ");
         terminal.error().flush();
-        String answer;
+        String response;
         try {
-            answer = new BufferedReader(new InputStreamReader(terminal.input(), StandardCharsets.UTF_8)).readLine();
+            response = new BufferedReader(new InputStreamReader(terminal.input(), StandardCharsets.UTF_8)).readLine();
         } catch (IOException e) {
-            answer = null;
+            response = null;
         }
-        if (answer == null) {
+        if (response == null) {
             terminal.error().println();
             throw CommandException.ofUsage("standard input has no answer; pass --yes to confirm");
         }
-        if (!answer.strip().matches("(?i)y|yes")) {
+        if (!response.strip().matches("(?i)y|yes")) {
             throw new CommandException(ExitCode.NEGATIVE, "not confirmed; nothing was changed");
         }
     }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** The JSON Lines protocol on a worker's standard input and output. No call blocks on a worker that does not read. */
 final class WorkerPipes {
     /** A longer line is no answer, and is copied without being buffered. */
-    private static final int MAX_ANSWER_BYTES = 4096;
+    private static final int MAX_RESPONSE_BYTES = 4096;
 
     private static final Duration OUTPUT_TIMEOUT = Duration.ofSeconds(1);
 
@@ -73,9 +73,9 @@ final class WorkerPipes {
                     buffer.write(next);
                 }
                 boolean isLineEnd = next < 0 || next == '\n';
-                if (isLineEnd || buffer.size() >= MAX_ANSWER_BYTES) {
+                if (isLineEnd || buffer.size() >= MAX_RESPONSE_BYTES) {
                     OptionalInt shard =
-                            isLineStart && isLineEnd ? parseAnswer(buffer.toByteArray()) : OptionalInt.empty();
+                            isLineStart && isLineEnd ? parseResponse(buffer.toByteArray()) : OptionalInt.empty();
                     if (shard.isPresent()) {
                         onReleased.accept(shard.getAsInt());
                     } else {
@@ -91,12 +91,12 @@ final class WorkerPipes {
         }
     }
 
-    private OptionalInt parseAnswer(byte[] line) {
+    private OptionalInt parseResponse(byte[] line) {
         try {
-            JsonNode answer = mapper.readTree(line);
-            return answer.path("event").asText().equals("released")
-                            && answer.path("shard").isInt()
-                    ? OptionalInt.of(answer.path("shard").intValue())
+            JsonNode response = mapper.readTree(line);
+            return response.path("event").asText().equals("released")
+                            && response.path("shard").isInt()
+                    ? OptionalInt.of(response.path("shard").intValue())
                     : OptionalInt.empty();
         } catch (IOException e) {
             return OptionalInt.empty();

@@ -27,14 +27,14 @@ final class WorkerProcess {
     static final double DRIFT_MARGIN = 0.3;
 
     /** The fraction of the TTL that COMMAND then has to answer. */
-    private static final double ANSWER_MARGIN = 0.15;
+    private static final double RESPONSE_MARGIN = 0.15;
 
     private record Release(long deadlineNanos, CompletableFuture<Boolean> answered) {}
 
     private final long noDeadlineNanos =
             System.nanoTime() + Duration.ofDays(100 * 365).toNanos();
     private final Duration releaseTimeout;
-    private final long answerMarginNanos;
+    private final long responseMarginNanos;
     private final GuardedProcess process;
     private final WorkerPipes pipes;
     private final Set<Integer> heldShards = new HashSet<>();
@@ -56,9 +56,9 @@ final class WorkerProcess {
             PrintStream output)
             throws InterruptedException {
         this.releaseTimeout = releaseTimeout;
-        this.answerMarginNanos = (long) (ANSWER_MARGIN * (double) ttl.toNanos());
+        this.responseMarginNanos = (long) (RESPONSE_MARGIN * (double) ttl.toNanos());
         this.process = GuardedProcess.startWithPipes(command, environment, noDeadlineNanos);
-        this.pipes = new WorkerPipes(process.getInputPipe(), process.getOutputPipe(), output, this::onAnswer);
+        this.pipes = new WorkerPipes(process.getInputPipe(), process.getOutputPipe(), output, this::onReply);
     }
 
     synchronized void acquireShard(Session grantSession, int shard, long token) {
@@ -123,7 +123,7 @@ final class WorkerProcess {
 
     /** Ends the process tree, and only then lets its shards move. */
     synchronized void terminateTree() throws InterruptedException {
-        process.terminateTree(System.nanoTime() + Math.min(answerMarginNanos, releaseTimeout.toNanos()));
+        process.terminateTree(System.nanoTime() + Math.min(responseMarginNanos, releaseTimeout.toNanos()));
         terminated = true;
         releases.values().forEach(release -> release.answered().complete(false));
     }
@@ -133,7 +133,7 @@ final class WorkerProcess {
     }
 
     /** Ignores an answer without a request. */
-    private synchronized void onAnswer(int shard) {
+    private synchronized void onReply(int shard) {
         Release release = releases.remove(shard);
         if (release != null) {
             heldShards.remove(shard);
@@ -145,7 +145,7 @@ final class WorkerProcess {
     private void updateDeadline() {
         long deadlineNanos = session == null || heldShards.isEmpty()
                 ? noDeadlineNanos
-                : session.getDeadlineNanos() + answerMarginNanos;
+                : session.getDeadlineNanos() + responseMarginNanos;
         Map.Entry<Integer, Release> oldest = releases.firstEntry();
         if (oldest != null && oldest.getValue().deadlineNanos() - deadlineNanos < 0) {
             deadlineNanos = oldest.getValue().deadlineNanos();

@@ -38,7 +38,7 @@ final class Candidacy implements DefaultLeadership.Holder {
     private ClientLoop.@Nullable Timer timeoutTimer;
 
     /** True once the application has its answer. */
-    private boolean answered;
+    private boolean responded;
 
     private boolean withdrawing;
 
@@ -95,8 +95,8 @@ final class Candidacy implements DefaultLeadership.Holder {
 
     /** Hands the grant to the application, unless it must wait for the campaign's result or for a renewal. */
     void deliverGrant() {
-        if (!answered && campaignRevision >= 0 && token != 0 && session.canLead()) {
-            markAnswered();
+        if (!responded && campaignRevision >= 0 && token != 0 && session.canLead()) {
+            markResponded();
             leadership = new DefaultLeadership(
                     session,
                     new FencingToken(election, token),
@@ -114,7 +114,7 @@ final class Candidacy implements DefaultLeadership.Holder {
 
     /** Fails the campaign if the application is still waiting. */
     void fail(Failure failure) {
-        if (!answered) {
+        if (!responded) {
             withdraw();
             onFailure.accept(failure);
         }
@@ -123,7 +123,7 @@ final class Candidacy implements DefaultLeadership.Holder {
     void withdraw() {
         if (!withdrawing) {
             withdrawing = true;
-            markAnswered();
+            markResponded();
             loseLeadership(LossReason.RESIGNED);
             if (campaignRevision >= 0) {
                 session.resign(election, 0, finished);
@@ -142,8 +142,8 @@ final class Candidacy implements DefaultLeadership.Holder {
         return true;
     }
 
-    private void markAnswered() {
-        answered = true;
+    private void markResponded() {
+        responded = true;
         if (timeoutTimer != null) {
             timeoutTimer.cancel();
             timeoutTimer = null;

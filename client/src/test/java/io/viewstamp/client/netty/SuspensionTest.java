@@ -57,7 +57,7 @@ class SuspensionTest implements ShardListener {
 
     @BeforeEach
     void acquireGrants() throws Exception {
-        node = new LoopbackNode(SuspensionTest::answerRequest);
+        node = new LoopbackNode(SuspensionTest::respondToRequest);
         NettyEnvironment environment = new NettyEnvironment(group, (channel, address) -> {}, clock);
         client = ViewstampClient.builder()
                 .endpoints(node.getAddress())
@@ -79,7 +79,7 @@ class SuspensionTest implements ShardListener {
     }
 
     /** Grants everything, and answers a renewal as for an expired session. */
-    private static Response.Builder answerRequest(Request request) {
+    private static Response.Builder respondToRequest(Request request) {
         Response.Builder response = Response.newBuilder();
         switch (request.getBodyCase()) {
             case RENEW_SESSIONS -> response.getRenewSessionsBuilder().addTtlMillis(0);

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Timeout;
 /** The test acts as both the node "b" and the parties that connect to it. */
 @Timeout(60)
 class FaultProxyTest {
-    private static final int SILENCE_MILLIS = 200;
+    private static final int READ_TIMEOUT_MILLIS = 200;
     private static final List<String> A = List.of("a");
     private static final List<String> B = List.of("b");
 
@@ -69,7 +69,7 @@ class FaultProxyTest {
 
         proxy.setFault(A, B, LinkFault.DROP);
         fromA.source().getOutputStream().write(7);
-        assertSilent(fromA.node());
+        assertNoData(fromA.node());
         assertDelivers(fromA.node(), fromA.source());
         assertDelivers(fromC.source(), fromC.node());
 
@@ -84,7 +84,7 @@ class FaultProxyTest {
         proxy.isolate("b");
         connection.node().getOutputStream().write(7);
         connection.node().close();
-        assertSilent(connection.source());
+        assertNoData(connection.source());
 
         proxy.heal();
         assertThat(connection.source().getInputStream().readAllBytes()).containsExactly(7);
@@ -95,7 +95,7 @@ class FaultProxyTest {
         proxy.partition(A, B);
         Socket source = openSocket(address);
         source.getOutputStream().write(encodeHello("a"));
-        backend.setSoTimeout(SILENCE_MILLIS);
+        backend.setSoTimeout(READ_TIMEOUT_MILLIS);
         assertThatThrownBy(() -> acceptHello("a")).isInstanceOf(SocketTimeoutException.class);
 
         proxy.heal();
@@ -170,12 +170,12 @@ class FaultProxyTest {
 
         proxy.isolate("worker");
         labelled.source().getOutputStream().write(7);
-        assertSilent(labelled.node());
+        assertNoData(labelled.node());
         assertDelivers(unlabelled.source(), unlabelled.node());
 
         proxy.isolate(FaultProxy.CLIENTS);
         unlabelled.source().getOutputStream().write(7);
-        assertSilent(unlabelled.node());
+        assertNoData(unlabelled.node());
     }
 
     @Test
@@ -255,8 +255,8 @@ class FaultProxyTest {
         assertThat(receiver.getInputStream().read()).isEqualTo(42);
     }
 
-    private static void assertSilent(Socket receiver) throws IOException {
-        receiver.setSoTimeout(SILENCE_MILLIS);
+    private static void assertNoData(Socket receiver) throws IOException {
+        receiver.setSoTimeout(READ_TIMEOUT_MILLIS);
         assertThatThrownBy(() -> receiver.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
         receiver.setSoTimeout(0);
     }

@@ -25,7 +25,7 @@ final class KeyChecker {
     private final List<Write> writes = new ArrayList<>(1);
     private final List<Operation> rejectedWrites = new ArrayList<>(0);
     private final List<Operation> unknownWrites = new ArrayList<>(0);
-    private final List<Operation> deferredAnswers = new ArrayList<>(0);
+    private final List<Operation> deferredResponses = new ArrayList<>(0);
 
     /** What an unobserved write made of the key. It applies while {@code hiddenBase} is the latest known write. */
     private Hidden hidden = Hidden.NONE;
@@ -64,16 +64,16 @@ final class KeyChecker {
         return writes;
     }
 
-    void addAnswer(Operation answer) {
+    void addAnswer(Operation response) {
         if (!unknownWrites.isEmpty()) {
-            deferredAnswers.add(answer);
-        } else if (checkVersionExists(answer) && answer.kind() != OperationKind.WATCH_EVENT) {
-            checkCondition(toCondition(answer));
+            deferredResponses.add(response);
+        } else if (checkVersionExists(response) && response.kind() != OperationKind.WATCH_EVENT) {
+            checkCondition(toCondition(response));
         }
     }
 
-    void checkDeferredAnswers() {
-        if (deferredAnswers.isEmpty()) {
+    void checkDeferredResponses() {
+        if (deferredResponses.isEmpty()) {
             return;
         }
         unknownWrites.sort(Comparator.comparingLong(Operation::invokeNanos));
@@ -85,12 +85,12 @@ final class KeyChecker {
             }
         }
         sortWrites();
-        for (Operation answer : deferredAnswers) {
-            if (checkVersionExists(answer) && answer.kind() != OperationKind.WATCH_EVENT) {
-                conditions.add(toCondition(answer));
+        for (Operation response : deferredResponses) {
+            if (checkVersionExists(response) && response.kind() != OperationKind.WATCH_EVENT) {
+                conditions.add(toCondition(response));
             }
         }
-        deferredAnswers.clear();
+        deferredResponses.clear();
         conditions.sort(Comparator.comparingLong(Condition::revision));
         conditions.forEach(this::checkCondition);
     }
@@ -109,21 +109,21 @@ final class KeyChecker {
                 ambiguous.add(value);
             }
         });
-        List<Operation> unexplained = deferredAnswers.stream()
-                .filter(answer ->
-                        hasVersion(answer) && findWriteAt(answer.result().modRevision()) == null)
-                .sorted(Comparator.comparingLong(answer -> answer.result().modRevision()))
+        List<Operation> unexplained = deferredResponses.stream()
+                .filter(response ->
+                        hasVersion(response) && findWriteAt(response.result().modRevision()) == null)
+                .sorted(Comparator.comparingLong(response -> response.result().modRevision()))
                 .toList();
         List<Write> resolved = new ArrayList<>();
         Set<Operation> resolvedOperations = new HashSet<>();
-        for (Operation answer : unexplained) {
-            long revision = answer.result().modRevision();
-            List<Operation> candidates = candidatesByValue.get(answer.result().value());
+        for (Operation response : unexplained) {
+            long revision = response.result().modRevision();
+            List<Operation> candidates = candidatesByValue.get(response.result().value());
             boolean isNewRevision = resolved.isEmpty() || resolved.getLast().revision() != revision;
             if (isNewRevision && candidates != null && !candidates.isEmpty()) {
                 Operation write = candidates.remove(findLatestEligible(candidates, revision));
                 resolved.add(new Write(
-                        revision, write, !ambiguous.contains(answer.result().value())));
+                        revision, write, !ambiguous.contains(response.result().value())));
                 resolvedOperations.add(write);
             }
         }
@@ -140,17 +140,17 @@ final class KeyChecker {
         return index;
     }
 
-    private static boolean hasVersion(Operation answer) {
-        return answer.kind() == OperationKind.WATCH_EVENT || answer.result().value() != null;
+    private static boolean hasVersion(Operation response) {
+        return response.kind() == OperationKind.WATCH_EVENT || response.result().value() != null;
     }
 
-    /** Checks that the value and modification revision in {@code answer}, if any, belong to a write. */
-    private boolean checkVersionExists(Operation answer) {
-        if (!hasVersion(answer)) {
+    /** Checks that the value and modification revision in {@code response}, if any, belong to a write. */
+    private boolean checkVersionExists(Operation response) {
+        if (!hasVersion(response)) {
             return true;
         }
-        String value = answer.result().value();
-        long modRevision = answer.result().modRevision();
+        String value = response.result().value();
+        long modRevision = response.result().modRevision();
         Write write = findWriteAt(modRevision);
         if (write != null && Objects.equals(write.getValue(), value)) {
             return true;
@@ -165,7 +165,7 @@ final class KeyChecker {
                         ViolationKind.REJECTED_WRITE_APPLIED,
                         "a write that was not applied is visible at revision=" + modRevision,
                         rejected,
-                        answer);
+                        response);
                 return false;
             }
         }
@@ -175,7 +175,7 @@ final class KeyChecker {
                         ViolationKind.DUPLICATED_WRITE,
                         "the write of revision=" + original.revision() + " is also visible at revision=" + modRevision,
                         original.operation(),
-                        answer);
+                        response);
                 return false;
             }
         }
@@ -183,13 +183,13 @@ final class KeyChecker {
                 ViolationKind.UNKNOWN_VALUE,
                 "no write produced the state observed for revision=" + modRevision,
                 write == null ? null : write.operation(),
-                answer);
+                response);
         return false;
     }
 
-    private static Condition toCondition(Operation answer) {
-        boolean changed = answer.result().changed();
-        return new Condition(answer.result().revision() - (changed ? 1 : 0), changed, answer);
+    private static Condition toCondition(Operation response) {
+        boolean changed = response.result().changed();
+        return new Condition(response.result().revision() - (changed ? 1 : 0), changed, response);
     }
 
     private void checkCondition(Condition condition) {

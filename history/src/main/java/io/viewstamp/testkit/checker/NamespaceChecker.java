@@ -38,11 +38,11 @@ final class NamespaceChecker {
         history.forEachOperation(namespace, this::collectOperation);
         realTime.computeBounds();
         keys.values().forEach(KeyChecker::sortWrites);
-        history.forEachOperation(namespace, this::checkAnswer);
+        history.forEachOperation(namespace, this::checkResponse);
 
         List<Write> writes = new ArrayList<>();
         for (KeyChecker key : keys.values()) {
-            key.checkDeferredAnswers();
+            key.checkDeferredResponses();
             writes.addAll(key.getWrites());
         }
         writes.sort(Write.BY_REVISION);
@@ -72,7 +72,7 @@ final class NamespaceChecker {
         }
     }
 
-    private void checkAnswer(Operation operation) {
+    private void checkResponse(Operation operation) {
         if (!operation.isOk()) {
             return;
         }

@@ -35,7 +35,7 @@ public final class Prober {
     private static final class Probe {
         long phaseStartNanos;
         boolean indirect;
-        boolean relayAnswered;
+        boolean relayResponded;
     }
 
     private final ManagerHost host;
@@ -118,7 +118,7 @@ public final class Prober {
         if (probe != null && ack.getTargetAnswered()) {
             probes.remove(ack.getTarget());
         } else if (probe != null) {
-            probe.relayAnswered = true;
+            probe.relayResponded = true;
         }
     }
 
@@ -156,14 +156,14 @@ public final class Prober {
             }
             if (probe.indirect) {
                 probes.remove(node);
-                membership.adjustHealthPenalty(probe.relayAnswered ? 0 : 1);
+                membership.adjustHealthPenalty(probe.relayResponded ? 0 : 1);
                 membership.suspectNode(node);
             } else {
                 probe.indirect = true;
                 probe.phaseStartNanos = nowNanos;
                 List<String> relays = selectRelays(node);
                 // Without any relay, the absence of their answers says nothing about this node's health.
-                probe.relayAnswered = relays.isEmpty();
+                probe.relayResponded = relays.isEmpty();
                 IndirectPing.Builder request = IndirectPing.newBuilder().setTarget(node);
                 messenger.sendToAll(relays, Envelope.newBuilder().setIndirectPing(request));
             }

@@ -33,7 +33,7 @@ public final class MoveCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(MoveCoordinator.class);
     private static final int MAX_REQUIRED_MOVE_COUNT = 8;
     private static final long REPEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
-    private static final long ANSWER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(3);
     private static final long TRANSFER_TIMEOUT_NANOS = SECONDS.toNanos(3);
     private static final long RECONFIGURATION_TIMEOUT_NANOS = MINUTES.toNanos(5);
 
@@ -50,14 +50,14 @@ public final class MoveCoordinator {
         final long startNanos;
         int grantedCount;
         long lastSendNanos;
-        long lastAnswerNanos;
+        long lastResponseNanos;
 
         Move(long moveId, Step step, List<String> target, long startNanos) {
             this.moveId = moveId;
             this.step = step;
             this.target = target;
             this.startNanos = startNanos;
-            lastAnswerNanos = startNanos;
+            lastResponseNanos = startNanos;
         }
 
         boolean isGranted() {
@@ -166,7 +166,7 @@ public final class MoveCoordinator {
             }
             abandonMove(move);
         } else if (sender.equals(move.getRequestedClaims().getLast().node())) {
-            move.lastAnswerNanos = host.getNanoTime();
+            move.lastResponseNanos = host.getNanoTime();
             if (!move.isGranted()) {
                 getBackoffs(move.step).recordGrant(sender);
                 move.grantedCount++;
@@ -183,9 +183,9 @@ public final class MoveCoordinator {
             Step step = move.step;
             LedGroup group = groups.get(step.group().groupId());
             boolean transfer = step.action() == Action.TRANSFER_PRIMARY;
-            boolean timedOut =
-                    nowNanos - move.startNanos >= (transfer ? TRANSFER_TIMEOUT_NANOS : RECONFIGURATION_TIMEOUT_NANOS)
-                            || (!step.claims().isEmpty() && nowNanos - move.lastAnswerNanos >= ANSWER_TIMEOUT_NANOS);
+            boolean timedOut = nowNanos - move.startNanos
+                            >= (transfer ? TRANSFER_TIMEOUT_NANOS : RECONFIGURATION_TIMEOUT_NANOS)
+                    || (!step.claims().isEmpty() && nowNanos - move.lastResponseNanos >= RESPONSE_TIMEOUT_NANOS);
             if (group == null || group.descriptor().epoch() != step.group().epoch()) {
                 // The step may have succeeded, so its permits stay until their issuers see its effect or they expire.
                 moves.remove(step.group().groupId());

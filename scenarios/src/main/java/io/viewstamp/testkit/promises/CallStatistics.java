@@ -20,27 +20,27 @@ final class CallStatistics {
         List<Read> reads = record.getEvents(Read.class).stream()
                 .filter(read -> read.kind() != ReadKind.CACHE && read.kind() != ReadKind.WRITE_RESULT)
                 .toList();
-        List<Call> answeredWrites = writes.stream()
-                .filter(write -> write.outcome().isAnswered())
+        List<Call> completedWrites = writes.stream()
+                .filter(write -> write.outcome().hasResponse())
                 .map(Write::call)
                 .toList();
-        List<Call> answeredReads = reads.stream()
-                .filter(read -> read.outcome().isAnswered())
+        List<Call> completedReads = reads.stream()
+                .filter(read -> read.outcome().hasResponse())
                 .map(Read::call)
                 .toList();
-        long answeredCount = (long) answeredWrites.size() + answeredReads.size();
-        long lastNanos = answeredReads.stream().mapToLong(Call::endNanos).max().orElse(1);
+        long responseCount = (long) completedWrites.size() + completedReads.size();
+        long lastNanos = completedReads.stream().mapToLong(Call::endNanos).max().orElse(1);
         Map<String, Object> summary = new LinkedHashMap<>();
-        summary.put("answered_count", answeredCount);
-        summary.put("failed_count", (long) writes.size() + reads.size() - answeredCount);
+        summary.put("answered_count", responseCount);
+        summary.put("failed_count", (long) writes.size() + reads.size() - responseCount);
         summary.put(
                 "unknown_outcome_count",
                 writes.stream()
                         .filter(write -> write.outcome() == Outcome.UNKNOWN)
                         .count());
-        summary.put("achieved_ops_per_s", Math.round(answeredCount * 1e9 / lastNanos));
-        summary.put("read_p99_ms", computeP99Millis(answeredReads));
-        summary.put("write_p99_ms", computeP99Millis(answeredWrites));
+        summary.put("achieved_ops_per_s", Math.round(responseCount * 1e9 / lastNanos));
+        summary.put("read_p99_ms", computeP99Millis(completedReads));
+        summary.put("write_p99_ms", computeP99Millis(completedWrites));
         return summary;
     }
 

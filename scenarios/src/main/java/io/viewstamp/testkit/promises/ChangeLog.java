@@ -29,13 +29,13 @@ final class ChangeLog {
     record NamespaceKey(String namespace, String key) {}
 
     /** One client's report that a change took place. */
-    record Sighting(String namespace, Change change) {}
+    record Observation(String namespace, Change change) {}
 
     private final Map<String, NavigableMap<String, NavigableMap<Long, String>>> valuesByNamespace = new HashMap<>();
     private final Map<String, Write> writesByValue = new HashMap<>();
     private final Map<NamespaceKey, List<Write>> deletionsByKey = new HashMap<>();
     private final Map<String, TreeSet<Long>> revisionsByValue = new HashMap<>();
-    private final Set<Sighting> sightings = new HashSet<>();
+    private final Set<Observation> observations = new HashSet<>();
 
     ChangeLog(RunRecord record) {
         // Acknowledgements come first, so that a read that contradicts one is the violation.
@@ -55,11 +55,11 @@ final class ChangeLog {
         }
         for (Read read : record.getEvents(Read.class)) {
             for (Item item : read.items()) {
-                addSighting(read.call().namespace(), new Change(item.key(), item.value(), item.modRevision()));
+                addObservation(read.call().namespace(), new Change(item.key(), item.value(), item.modRevision()));
             }
         }
         for (WatchStream stream : record.getEvents(WatchStream.class)) {
-            stream.changes().forEach(change -> addSighting(stream.namespace(), change));
+            stream.changes().forEach(change -> addObservation(stream.namespace(), change));
         }
     }
 
@@ -80,21 +80,21 @@ final class ChangeLog {
         return revisions == null ? List.of() : List.copyOf(revisions);
     }
 
-    Set<Sighting> getSightings() {
-        return sightings;
+    Set<Observation> getObservations() {
+        return observations;
     }
 
     /** Returns true if some client sent a write that could have caused the change. */
-    boolean isRequested(Sighting sighting) {
-        Change change = sighting.change();
+    boolean isRequested(Observation observation) {
+        Change change = observation.change();
         if (change.value().equals(DELETED)) {
-            return getDeletions(sighting.namespace(), change.key()).stream()
+            return getDeletions(observation.namespace(), change.key()).stream()
                     .anyMatch(write -> write.outcome() == Outcome.UNKNOWN
                             || (write.outcome() == Outcome.OK && write.revision() == change.revision()));
         }
         Write write = writesByValue.get(change.value());
         return write != null
-                && write.call().namespace().equals(sighting.namespace())
+                && write.call().namespace().equals(observation.namespace())
                 && write.keys().contains(change.key());
     }
 
@@ -109,8 +109,8 @@ final class ChangeLog {
         return deletionsByKey.getOrDefault(new NamespaceKey(namespace, key), List.of());
     }
 
-    private void addSighting(String namespace, Change change) {
-        if (sightings.add(new Sighting(namespace, change))) {
+    private void addObservation(String namespace, Change change) {
+        if (observations.add(new Observation(namespace, change))) {
             Write write = writesByValue.get(change.value());
             if (write == null) {
                 addChange(namespace, change);

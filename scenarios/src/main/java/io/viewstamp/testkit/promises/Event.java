@@ -27,7 +27,7 @@ sealed interface Event {
         NOT_APPLIED,
         UNKNOWN;
 
-        boolean isAnswered() {
+        boolean hasResponse() {
             return this == OK || this == NO_CHANGE || this == FENCED;
         }
 

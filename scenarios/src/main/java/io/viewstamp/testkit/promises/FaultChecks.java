@@ -21,13 +21,13 @@ final class FaultChecks {
             }
             for (Read read : reads) {
                 if (read.call().isInside(window.interval())) {
-                    verdict.addCase(!read.outcome().isAnswered(), "a read was served without a quorum", read, window);
+                    verdict.addCase(!read.outcome().hasResponse(), "a read was served without a quorum", read, window);
                 }
             }
             for (Write write : writes) {
                 if (write.call().isInside(window.interval())) {
                     verdict.addCase(
-                            !write.outcome().isAnswered(), "a write was served without a quorum", write, window);
+                            !write.outcome().hasResponse(), "a write was served without a quorum", write, window);
                 }
             }
         }

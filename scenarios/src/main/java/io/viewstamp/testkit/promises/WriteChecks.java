@@ -126,9 +126,9 @@ final class WriteChecks {
                 verdict.addCase(revisions.isEmpty(), "a rejected write is visible", write, revisions);
             }
         }
-        log.getSightings().stream()
-                .filter(sighting -> !log.isRequested(sighting))
-                .forEach(sighting -> verdict.addViolation("no accepted write explains a change", sighting));
+        log.getObservations().stream()
+                .filter(observation -> !log.isRequested(observation))
+                .forEach(observation -> verdict.addViolation("no accepted write explains a change", observation));
         return verdict;
     }
 

@@ -144,11 +144,11 @@ final class ContestedNames {
     }
 
     /** A read through {@code node} must return the marker of the current group; it may fail unless required. */
-    private void checkMarker(String name, String node, boolean answerRequired) {
+    private void checkMarker(String name, String node, boolean responseRequired) {
         Namespace namespace = run.observer
                 .getClient(node)
                 .getNamespace(name)
-                .withTimeout(answerRequired ? SUCCESS_TIMEOUT : FAILURE_TIMEOUT);
+                .withTimeout(responseRequired ? SUCCESS_TIMEOUT : FAILURE_TIMEOUT);
         try {
             Optional<String> marker = namespace.get(MARKER_KEY).map(Entry::valueString);
             Long groupId = groupIds.get(name);
@@ -157,7 +157,7 @@ final class ContestedNames {
                     "a read of " + name + " through " + node + " returned marker=" + marker + ", but its group_id="
                             + groupId);
         } catch (ViewstampException e) {
-            run.checks.check(!answerRequired, "a read of " + name + " through " + node + " failed: " + e);
+            run.checks.check(!responseRequired, "a read of " + name + " through " + node + " failed: " + e);
         }
     }
 

@@ -66,14 +66,14 @@ final class FullNodes implements Scenario {
 
     /** The outcomes of the large reads through one API. */
     private static final class ReadOutcomes {
-        final AtomicLong answeredCount = new AtomicLong();
+        final AtomicLong responseCount = new AtomicLong();
         final AtomicLong refusedCount = new AtomicLong();
         final Set<String> otherErrors = ConcurrentHashMap.newKeySet();
 
         void awaitRead(CompletableFuture<?> read) {
             try {
                 read.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
-                answeredCount.incrementAndGet();
+                responseCount.incrementAndGet();
             } catch (CompletionException e) {
                 if (REFUSAL.matcher(e.toString()).find()) {
                     refusedCount.incrementAndGet();
@@ -85,9 +85,9 @@ final class FullNodes implements Scenario {
 
         void reportOutcomes(ScenarioRun run, String api) {
             run.report
-                    .addField(api + "_answered_read_count", answeredCount.get())
+                    .addField(api + "_answered_read_count", responseCount.get())
                     .addField(api + "_refused_read_count", refusedCount.get());
-            run.checks.check(answeredCount.get() > 0, "the " + api + " API answered no large read");
+            run.checks.check(responseCount.get() > 0, "the " + api + " API answered no large read");
             run.checks.check(
                     otherErrors.isEmpty(),
                     "reads through the " + api + " API failed without naming a resource: "

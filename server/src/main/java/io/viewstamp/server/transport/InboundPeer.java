@@ -20,7 +20,7 @@ final class InboundPeer implements ChannelListener {
     private static final int MAX_FRAME_BYTES = 64 * 1024 * 1024;
 
     /** Several keepalive intervals: the sender has replaced this connection, and its close did not get through. */
-    private static final int MAX_SILENT_SWEEPS = 4 * PeerLink.KEEPALIVE_SWEEPS;
+    private static final int MAX_IDLE_SWEEPS = 4 * PeerLink.KEEPALIVE_SWEEPS;
 
     private final Transport transport;
     private final FramedChannel channel;
@@ -30,7 +30,7 @@ final class InboundPeer implements ChannelListener {
     private final PeerActivity activity;
     private long frameCount;
     private boolean receivedSinceSweep;
-    private int silentSweepCount;
+    private int idleSweepCount;
     private boolean closed;
 
     InboundPeer(Transport transport, FramedChannel channel, Hello hello) {
@@ -87,7 +87,7 @@ final class InboundPeer implements ChannelListener {
     boolean sweep() {
         if (receivedSinceSweep) {
             receivedSinceSweep = false;
-            silentSweepCount = 0;
+            idleSweepCount = 0;
             if (!closed) {
                 // The delayed handshake of an earlier process of the node may have recorded the level of another
                 // release.
@@ -96,7 +96,7 @@ final class InboundPeer implements ChannelListener {
             if (channel.getConnection().isWritable()) {
                 channel.send(ByteBuffer.allocate(Long.BYTES).putLong(frameCount).array(), 0, Long.BYTES);
             }
-        } else if (++silentSweepCount > MAX_SILENT_SWEEPS) {
+        } else if (++idleSweepCount > MAX_IDLE_SWEEPS) {
             channel.close();
             closed = true;
         }

@@ -153,7 +153,7 @@ final class KeyActor {
 
     private <T> void recordCall(CompletableFuture<T> future, Function<T, Result> toResult, Call... calls) {
         Recorder.Invocation invocation = recorder.recordInvocation(clientName, namespace.getName(), calls);
-        process.onCompletion(future, answer -> invocation.recordOk(toResult.apply(answer)), invocation::recordError);
+        process.onCompletion(future, reply -> invocation.recordOk(toResult.apply(reply)), invocation::recordError);
     }
 
     private String createValue() {

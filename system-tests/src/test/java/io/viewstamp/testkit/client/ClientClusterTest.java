@@ -146,14 +146,14 @@ class ClientClusterTest {
     }
 
     @Test
-    void killedPrimaryIsInvisible() {
+    void writesSucceedAfterPrimaryCrash() {
         LocalNode primary = writeThroughFault("killed", LocalNode::kill);
         primary.start();
         cluster.waitUntilHealthy();
     }
 
     @Test
-    void pausedPrimaryIsInvisible() {
+    void writesSucceedAfterPrimaryPause() {
         LocalNode primary = writeThroughFault("paused", LocalNode::pause);
         primary.resume();
         cluster.waitUntilHealthy();

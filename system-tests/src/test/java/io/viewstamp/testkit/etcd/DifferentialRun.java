@@ -173,8 +173,8 @@ final class DifferentialRun {
                                                 .equals("\0")));
     }
 
-    private static boolean isStateError(Object answer) {
-        return answer instanceof String error && (error.contains("not found") || error.contains("required revision"));
+    private static boolean isStateError(Object reply) {
+        return reply instanceof String error && (error.contains("not found") || error.contains("required revision"));
     }
 
     private String describeStep(Object request) {

@@ -129,7 +129,7 @@ class EtcdClientsTest {
     }
 
     @Test
-    void jetcdWorks() throws InterruptedException {
+    void supportsJetcdClient() throws InterruptedException {
         cluster.createNamespace("jetcd", 3);
         try (Client client = Client.builder()
                 .endpoints(cluster.getEtcdEndpoints().stream()
@@ -145,7 +145,7 @@ class EtcdClientsTest {
     }
 
     @Test
-    void pythonClientWorks() {
+    void supportsPythonClient() {
         runScript(
                 Programs.requirePython(),
                 "python_client_test.py",
@@ -153,7 +153,7 @@ class EtcdClientsTest {
     }
 
     @Test
-    void nodeClientWorks() {
+    void supportsNodeClient() {
         Programs.requireNode();
         runScript("node", "node-client-test.js", endpoints);
     }

@@ -127,7 +127,7 @@ class EtcdProtocolTest {
     void rangeOfManySmallKeysRespectsItsLimitAtEachPageBoundary() {
         int pageKeyCount = 4096;
         List<ByteString> keys = IntStream.range(0, 2 * pageKeyCount + 8)
-                .mapToObj(index -> toBytes("k" + (10_000 + index)))
+                .mapToObj(index -> copyFromUtf8("k" + (10_000 + index)))
                 .toList();
         for (int index = 0; index < keys.size(); index += 100) {
             Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();

@@ -62,7 +62,7 @@ class MonitoringTest {
         }
     }
 
-    private static HttpCaller.Answer getPath(LocalNode node, String path) {
+    private static HttpCaller.Reply getPath(LocalNode node, String path) {
         return new HttpCaller(node.getHttpAddress(), credentials.getFiles(ClusterCredentials.ADMIN), "").getPath(path);
     }
 
@@ -169,7 +169,7 @@ class MonitoringTest {
             assertThat(getPath(node, "/namespace?name=default&set=%3Cimg%3E").body())
                     .contains("&#60;img&#62;")
                     .doesNotContain("<img");
-            HttpCaller.Answer absent = getPath(node, "/namespace?name=%3Cimg%3E");
+            HttpCaller.Reply absent = getPath(node, "/namespace?name=%3Cimg%3E");
             assertThat(absent.status()).isEqualTo(404);
             assertThat(absent.body()).contains("&#60;img&#62;").doesNotContain("<img");
         }

@@ -56,9 +56,9 @@ class AuthorizationTest extends SecuredClusterFixture {
         assertThat(new HttpCaller(address, null, "Basic !").getPath("/").status())
                 .isEqualTo(401);
         HttpCaller anonymous = new HttpCaller(address, null, "");
-        assertThat(anonymous.getPath("/live")).isEqualTo(new HttpCaller.Answer(200, ""));
+        assertThat(anonymous.getPath("/live")).isEqualTo(new HttpCaller.Reply(200, ""));
         Polling.waitUntil(
-                "readiness", TIMEOUT, () -> anonymous.getPath("/ready").equals(new HttpCaller.Answer(200, "")));
+                "readiness", TIMEOUT, () -> anonymous.getPath("/ready").equals(new HttpCaller.Reply(200, "")));
     }
 
     @Test

@@ -13,9 +13,9 @@ import java.security.GeneralSecurityException;
 /** Sends HTTPS requests with a certificate, whoever has issued it. {@code files} is null for no certificate. */
 public record HttpCaller(String address, TlsFiles files, String authorization) {
     /** {@code status} is 0 if the connection ended without a response. */
-    public record Answer(int status, String body) {}
+    public record Reply(int status, String body) {}
 
-    public Answer getPath(String path) {
+    public Reply getPath(String path) {
         try (Socket socket = FixedKeyManager.createContext(files)
                 .getSocketFactory()
                 .createSocket(
@@ -29,14 +29,14 @@ public record HttpCaller(String address, TlsFiles files, String authorization) {
         }
     }
 
-    Answer getPathWithoutTls(String path) throws IOException {
+    Reply getPathWithoutTls(String path) throws IOException {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(), HostAndPort.parse(address).port())) {
             return sendRequest(socket, path);
         }
     }
 
-    private Answer sendRequest(Socket socket, String path) {
+    private Reply sendRequest(Socket socket, String path) {
         String response;
         try {
             String header = authorization.isEmpty() ? "" : "Authorization: " + authorization + "\r\n";
@@ -46,9 +46,9 @@ public record HttpCaller(String address, TlsFiles files, String authorization) {
             response = "";
         }
         return response.startsWith("HTTP/1.1 ")
-                ? new Answer(
+                ? new Reply(
                         Integer.parseInt(response.substring(9, 12)),
                         response.substring(response.indexOf("\r\n\r\n") + 4))
-                : new Answer(0, "");
+                : new Reply(0, "");
     }
 }

@@ -155,6 +155,6 @@ abstract class SecuredClusterFixture {
 
     static void assertHttpRefusal(TlsFiles files, String token, int expectedStatus) {
         HttpCaller http = new HttpCaller(node.getHttpAddress(), files, token.isEmpty() ? "" : "Bearer " + token);
-        assertThat(HTTP_PATHS).map(http::getPath).containsOnly(new HttpCaller.Answer(expectedStatus, ""));
+        assertThat(HTTP_PATHS).map(http::getPath).containsOnly(new HttpCaller.Reply(expectedStatus, ""));
     }
 }

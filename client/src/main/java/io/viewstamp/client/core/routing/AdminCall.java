@@ -40,7 +40,7 @@ public final class AdminCall extends AnyNodeCall {
     }
 
     @Override
-    boolean isAnsweredImmediately() {
+    boolean hasImmediateResponse() {
         return request.getStatus().getLocalOnly();
     }
 

@@ -55,7 +55,7 @@ abstract class AnyNodeCall {
     abstract Request.Builder createRequest(long nowNanos);
 
     /** True if a healthy node answers at once, so that silence is a reason to ask another node. */
-    abstract boolean isAnsweredImmediately();
+    abstract boolean hasImmediateResponse();
 
     abstract boolean changesState();
 
@@ -170,10 +170,9 @@ abstract class AnyNodeCall {
     private void sendIfConnected(NodeConnection target, long nowNanos) {
         if (target.ensureConnected(nowNanos)) {
             attempt = OpenRequest.create(
-                    isAnsweredImmediately() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING,
-                    this::onResponse);
+                    hasImmediateResponse() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING, this::onResponse);
             target.sendRequest(createRequest(nowNanos), attempt, nowNanos);
-            if (!isAnsweredImmediately()) {
+            if (!hasImmediateResponse()) {
                 nextAttemptNanos = NEVER;
             }
         }

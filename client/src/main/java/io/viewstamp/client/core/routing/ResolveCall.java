@@ -36,7 +36,7 @@ final class ResolveCall extends AnyNodeCall {
     }
 
     @Override
-    boolean isAnsweredImmediately() {
+    boolean hasImmediateResponse() {
         return true;
     }
 

@@ -12,18 +12,18 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Waits for the answers to calls, and checks them. */
-final class Answers {
+final class Responses {
     private static final int MAX_PENDING_CALLS = 64;
 
-    static final class WrongAnswerException extends RuntimeException {
+    static final class WrongResponseException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        WrongAnswerException(String message) {
+        WrongResponseException(String message) {
             super(message);
         }
     }
 
-    private Answers() {}
+    private Responses() {}
 
     /** Makes {@code count} calls with a bounded number pending, and returns their results in call order. */
     static <T> List<T> callConcurrently(int count, IntFunction<CompletableFuture<T>> call) {
@@ -31,26 +31,26 @@ final class Answers {
         Queue<CompletableFuture<T>> pending = new ArrayDeque<>();
         for (int index = 0; index < count; index++) {
             if (pending.size() == MAX_PENDING_CALLS) {
-                results.add(awaitAnswer(pending.remove()));
+                results.add(awaitResponse(pending.remove()));
             }
             pending.add(call.apply(index));
         }
-        pending.forEach(future -> results.add(awaitAnswer(future)));
+        pending.forEach(future -> results.add(awaitResponse(future)));
         return results;
     }
 
-    static <T> T awaitAnswer(CompletableFuture<T> future) {
+    static <T> T awaitResponse(CompletableFuture<T> future) {
         try {
             return future.orTimeout(SuiteRun.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                     .join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof WrongAnswerException wrongAnswer ? wrongAnswer : e;
+            throw e.getCause() instanceof WrongResponseException wrongResponse ? wrongResponse : e;
         }
     }
 
     static void checkEqual(String subject, Object expected, @Nullable Object actual) {
         if (!Objects.equals(expected, actual)) {
-            throw new WrongAnswerException(subject + ": expected " + expected + ", but got " + actual);
+            throw new WrongResponseException(subject + ": expected " + expected + ", but got " + actual);
         }
     }
 }
