@@ -157,7 +157,13 @@ final class Benchmark {
             report.addField("server_core_count", serverCoreCount)
                     .addField("saturated_ops_per_s_per_core", Math.round(saturatedRate / serverCoreCount));
         }
-        report.addSummary("capacity=%s saturated=%s", capacity, saturatedRate);
+        // The best step has passed, so its own steal time hides a host that made the others fail.
+        double failedStealCores = failed.stream()
+                .mapToDouble(step -> step.cpuUsage().stealCores())
+                .max()
+                .orElseThrow();
+        report.addDecimal("failed_step_max_steal_cores", failedStealCores)
+                .addSummary("capacity=%s saturated=%s max_steal=%s", capacity, saturatedRate, failedStealCores);
         reportMeasurement(
                 best == null ? failed.getLast() : best, GroupChanges.countBetween(before, getGroupPositions()));
     }
@@ -229,7 +235,7 @@ final class Benchmark {
     private static void logMeasurement(String label, Measurement measurement) {
         WindowStatistics window = measurement.window();
         LOG.info(
-                "%s: %.0f ops/s, %d errors, p99 %.2f ms for reads and %.2f ms for writes, %.1f server and %.1f generator cores"
+                "%s: %.0f ops/s, %d errors, p99 %.2f ms for reads and %.2f ms for writes, %.1f server, %.1f generator and %.1f stolen cores"
                         .formatted(
                                 label,
                                 window.getOfferedOpsPerSecond(),
@@ -237,7 +243,8 @@ final class Benchmark {
                                 window.getReads().getPercentileMillis(99),
                                 window.getWrites().getPercentileMillis(99),
                                 measurement.cpuUsage().serverCores(),
-                                measurement.cpuUsage().generatorCores()));
+                                measurement.cpuUsage().generatorCores(),
+                                measurement.cpuUsage().stealCores()));
     }
 
     private static Duration toDuration(double seconds) {
