@@ -45,6 +45,9 @@ public interface GroupService {
     /** Runs {@code action} on the state after exactly the commands that {@link #apply} has received; usually at once. */
     void runAfterApplied(Runnable action);
 
+    /** Returns true while a command that {@link #apply} has received is unfinished. */
+    boolean isApplying();
+
     /** Replaces {@link #apply} while a state is being loaded. Must be repeated until it returns true. */
     boolean applyStep(long opNumber, byte[] command);
 

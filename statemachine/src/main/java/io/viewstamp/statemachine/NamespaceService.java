@@ -76,6 +76,11 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public boolean isApplying() {
+        return !applyQueue.isEmpty();
+    }
+
+    @Override
     public boolean applyStep(long opNumber, byte[] command) {
         if (reads != null) {
             reads.beforeApplyStep();

@@ -122,11 +122,17 @@ final class HostedState implements ServiceContext {
         group.getLoop().runInNextIteration(replicaLoop::startNextLoader);
     }
 
+    /** A recovering replica commits megabytes at once, often on uncompiled code, so a loader executes them in slices. */
     void executeCommand(long opNumber, byte[] command) {
-        if (loader == null) {
-            getService().apply(opNumber, command);
-        } else {
+        if (loader != null) {
             loader.onCommitted(command);
+        } else if (group.isRecovering() && !getService().isApplying()) {
+            GroupService outdated = getService();
+            StateLoader continuation = new StateLoader(group, opNumber - 1, false);
+            replaceState(null, continuation);
+            continuation.startFrom(outdated);
+        } else {
+            getService().apply(opNumber, command);
         }
     }
 

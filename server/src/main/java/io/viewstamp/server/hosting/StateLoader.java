@@ -31,7 +31,7 @@ final class StateLoader {
     private byte @Nullable [] suspendedCommand;
     private boolean postponed;
 
-    /** What was committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
+    /** Live writes committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
     private long committedBytes;
 
     /**
@@ -63,14 +63,22 @@ final class StateLoader {
     }
 
     void onCommitted(byte[] command) {
-        committedBytes += command.length + COMMAND_OVERHEAD_BYTES;
+        if (!group.isRecovering()) {
+            committedBytes += command.length + COMMAND_OVERHEAD_BYTES;
+        }
+    }
+
+    /** Continues with {@code service}, which has executed the commands up to this loader's op number. */
+    void startFrom(GroupService service) {
+        started = true;
+        group.getLoop().defer(() -> startExecution(service));
     }
 
     void start(GroupStorage storage, Executor executor) {
-        started = true;
         if (executedOpNumber == 0) {
-            group.getLoop().defer(() -> startExecution(group.getState().createService()));
+            startFrom(group.getState().createService());
         } else {
+            started = true;
             storage.loadCheckpoint(executedOpNumber, executor, this::decodeCheckpoint, this::runNextStep);
         }
     }

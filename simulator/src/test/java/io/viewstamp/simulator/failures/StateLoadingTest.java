@@ -109,6 +109,27 @@ class StateLoadingTest extends ScriptedFailureTest {
         assertThat(member.getLoading()).isFalse();
     }
 
+    @Test
+    void loadedReplicaExecutesTheLogOfItsRecoveryOnce() {
+        startWithKeys(100_000_000, FAST_BYTES_PER_SECOND);
+        String rebooted = backups.getFirst();
+        cluster.partition(rebooted);
+        cluster.getNode(rebooted).reboot();
+        client.startCalls(1_000, 10, _ -> client.namespace.putAsync("counter", VALUE))
+                .forEach(client::await);
+        MemberStatus member = getMember(cluster.getStatus(rebooted, NAMESPACE), rebooted);
+        assertThat(member.getStatus()).isEqualTo("recovering");
+        assertThat(member.getLoading()).isFalse();
+
+        cluster.partition();
+
+        assertKeysOn(rebooted);
+        assertThat(client.await(client.namespace.getAsync("counter"))
+                        .orElseThrow()
+                        .version())
+                .isEqualTo(1_000);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {SNAPSHOT_MAGIC_OFFSET, SNAPSHOT_VERSION_OFFSET})
     void undecodableCheckpointsWithValidChecksumsAreKeptWithTheirLogs(int offset) {
