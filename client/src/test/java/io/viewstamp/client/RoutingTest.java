@@ -10,12 +10,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
+import io.viewstamp.protocol.StatusRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -313,6 +316,25 @@ class RoutingTest extends ScriptedTest {
         second.respond(createRange(25, false, createKeyValue("p/2", 2)));
         assertThat(getValue(list).revision()).isEqualTo(20);
         assertThat(getValue(list).entries()).map(Entry::keyString).containsExactly("p/1", "p/2");
+    }
+
+    @Test
+    void responseToATimedOutAttemptCompletesALocalStatus() {
+        readFrom(a);
+        CompletableFuture<AdminResponse> status = client.getAdmin()
+                .callAsync(AdminRequest.newBuilder()
+                        .setStatus(StatusRequest.newBuilder().setLocalOnly(true))
+                        .build());
+        Exchange firstAttempt = a.take(Request.BodyCase.ADMIN);
+        loop.advanceMillis(250);
+        assertThat(cluster.takeFromAllNodes(Request.BodyCase.ADMIN)).hasSize(1);
+
+        AdminResponse expected = AdminResponse.newBuilder()
+                .setStatus(ClusterStatus.newBuilder().setReportingNode("a"))
+                .build();
+        firstAttempt.respond(Response.newBuilder().setAdmin(expected));
+
+        assertThat(getValue(status)).isEqualTo(expected);
     }
 
     @Test

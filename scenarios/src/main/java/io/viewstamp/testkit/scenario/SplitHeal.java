@@ -221,6 +221,7 @@ final class SplitHeal implements Scenario {
         Map<String, Double> agreedMillis = new ConcurrentHashMap<>();
         Map<String, Double> noStaleReplicaMillis = new ConcurrentHashMap<>();
         Map<String, Double> allAliveMillis = new ConcurrentHashMap<>();
+        Map<String, String> pollsByNode = new ConcurrentHashMap<>();
         LOG.info("healing");
         long healNanos = System.nanoTime();
         run.cluster.getProxy().heal();
@@ -237,8 +238,16 @@ final class SplitHeal implements Scenario {
                             List<String> absent = Agreement.findAbsentNodes(state, nodes);
                             recordIfEmpty(absent, allAliveMillis, node, millis);
                             problems.addAll(absent);
+                            pollsByNode.merge(node, " " + Math.round(millis) + ":" + problems.size(), String::concat);
                             return problems;
                         }));
+        String slowestNode = Collections.max(allAliveMillis.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
+        LOG.info(
+                "polls of the slowest node {}, as elapsed_ms:problem_count:{}",
+                slowestNode,
+                pollsByNode.get(slowestNode));
+
         run.reportLimitedTime("agreement_ms", Collections.max(agreedMillis.values()), AGREEMENT_LIMIT);
         run.reportLimitedTime("no_stale_replica_ms", Collections.max(noStaleReplicaMillis.values()), AGREEMENT_LIMIT);
         run.reportLimitedTime("all_alive_ms", Collections.max(allAliveMillis.values()), AGREEMENT_LIMIT);

@@ -15,10 +15,15 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.timing.ExponentialBackoff;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A request that any node can answer. Tries one node at a time until it has a result or its deadline passes. */
+/**
+ * A request that any node can answer. Tries one node after another until it has a result or its deadline passes. An attempt
+ * that has timed out may still supply the result, or a slow node would have to outpace the timeout's growth.
+ */
 abstract class AnyNodeCall {
     private static final ExponentialBackoff ATTEMPT_TIMEOUT_NANOS =
             new ExponentialBackoff(200 * MILLISECOND_NANOS, 4 * SECOND_NANOS);
@@ -30,6 +35,7 @@ abstract class AnyNodeCall {
     private final AnyNodeCalls calls;
     private final boolean connectedFirst;
     private final Completion completion;
+    private final Map<OpenRequest, NodeConnection> lateAttempts = new LinkedHashMap<>();
     private List<String> addresses = List.of();
     private int attemptCount;
     private int timeoutCount;
@@ -72,6 +78,7 @@ abstract class AnyNodeCall {
     final void cancel() {
         finished = true;
         endAttempt();
+        lateAttempts.forEach((lateAttempt, target) -> target.releaseRequest(lateAttempt));
         calls.removeCall(this);
     }
 
@@ -121,8 +128,12 @@ abstract class AnyNodeCall {
         if (nowNanos >= nextAttemptNanos) {
             if (connection != null) {
                 timeoutCount++;
+                if (attempt != null) {
+                    lateAttempts.put(attempt, connection);
+                    connection.sendPing(nowNanos);
+                    attempt = null;
+                }
             }
-            endAttempt();
             connection = calls.connections.getConnection(addresses.get(attemptCount++ % addresses.size()));
             nextAttemptNanos = nowNanos + ATTEMPT_TIMEOUT_NANOS.getJitteredDelay(timeoutCount, runtime.getRandom());
             sendIfConnected(connection, nowNanos);
@@ -147,7 +158,13 @@ abstract class AnyNodeCall {
         }
     }
 
-    private void onResponse(Response response, long nowNanos) {
+    private void onResponse(int attemptNumber, Response response, long nowNanos) {
+        if (attemptNumber != attemptCount) {
+            if (!response.hasFailure()) {
+                handleResponse(response, nowNanos);
+            }
+            return;
+        }
         attempt = null;
         refusalCount = 0;
         Failure failure = response.getFailure();
@@ -169,8 +186,10 @@ abstract class AnyNodeCall {
 
     private void sendIfConnected(NodeConnection target, long nowNanos) {
         if (target.ensureConnected(nowNanos)) {
+            int attemptNumber = attemptCount;
             attempt = OpenRequest.create(
-                    hasImmediateResponse() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING, this::onResponse);
+                    hasImmediateResponse() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING,
+                    (response, receivedNanos) -> onResponse(attemptNumber, response, receivedNanos));
             target.sendRequest(createRequest(nowNanos), attempt, nowNanos);
             if (!hasImmediateResponse()) {
                 nextAttemptNanos = NEVER;
