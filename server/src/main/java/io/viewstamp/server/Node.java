@@ -9,15 +9,23 @@ import io.viewstamp.server.control.ClusterController;
 import io.viewstamp.server.hosting.Backoff;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.shutdown.WitnessClient;
 import io.viewstamp.server.transport.LogThrottle;
+import io.viewstamp.storage.ShutdownRecord;
 import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StorageEnvironment;
 import io.viewstamp.storage.StorageListener;
 import io.viewstamp.storage.StorageOptions;
 import io.viewstamp.storage.StorageRefusedException;
+import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +44,12 @@ public final class Node {
     /** Bounds how long a node acknowledges writes after its files were deleted or replaced. */
     private static final long FILE_VERIFICATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /**
+     * Witnesses that missed a whole run confirm the shutdown before it, and the replicas of that disk then prove
+     * superseded. For this long after a confirmation, that does not indicate a second process with this node's name.
+     */
+    private static final long SUPERSESSION_GRACE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final NodeIdentity identity;
     private final NodeOptions options;
     private final StorageOptions storageOptions;
@@ -44,6 +58,7 @@ public final class Node {
     private final NodeBudget budget;
     private final NodeObserver observer;
     private final EventLoop controlLoop;
+    private final WitnessClient witnessClient;
     private final Backoff reopenBackoff = new Backoff(TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.SECONDS.toNanos(2));
     private final LogThrottle logThrottle = new LogThrottle();
     private final CompletableFuture<Void> started = new CompletableFuture<>();
@@ -52,6 +67,10 @@ public final class Node {
     /** Null while the node is stopped or waits to reopen. */
     private @Nullable Run run;
 
+    /** The end of the WAL according to the witnesses, from their confirmation until the storage has opened once. */
+    private @Nullable Watermark confirmedPosition;
+
+    private boolean handingOver;
     private boolean stopRequested;
     private @Nullable IOException fatalError;
 
@@ -71,6 +90,7 @@ public final class Node {
         this.budget = budget;
         this.observer = observer;
         this.controlLoop = runtime.getControlLoop();
+        this.witnessClient = new WitnessClient(identity.name(), identity.advertisedAddress(), runtime);
     }
 
     /**
@@ -88,13 +108,14 @@ public final class Node {
         return stopped;
     }
 
-    /** Hands this node's primaries to other members, then stops. */
+    /** Hands this node's primaries to other members, and the proof that its disk is current to witnesses, then stops. */
     public CompletableFuture<Void> handOverAndStop() {
         controlLoop.execute(() -> {
             NodeInstance instance = findOpenInstance();
             if (instance == null) {
                 requestStop();
             } else {
+                handingOver = true;
                 instance.handOver(() -> controlLoop.execute(this::requestStop));
                 controlLoop.schedule(MAX_HAND_OVER_NANOS, this::requestStop);
             }
@@ -135,7 +156,7 @@ public final class Node {
     private void open() {
         if (!stopRequested) {
             run = new Run();
-            runtime.getBlockingExecutor().execute(run::openStorage);
+            run.start();
         }
     }
 
@@ -189,28 +210,54 @@ public final class Node {
         private volatile @Nullable NodeInstance durabilityTarget;
         private @Nullable Storage storage;
         private boolean closing;
+        private long supersessionGraceEndNanos = runtime.getNanoTime();
 
-        /** Blocks. */
-        void openStorage() {
-            try {
-                Storage.Opened opened = Storage.open(storageOptions, storageEnvironment, this);
-                controlLoop.execute(() -> onStorageOpened(opened));
-            } catch (IOException | RuntimeException e) {
-                controlLoop.execute(() -> {
-                    if (e instanceof StorageRefusedException refused) {
-                        stopWithError(refused);
-                    } else {
-                        reportStorageFailure(e);
-                    }
-                    onRunEnded();
+        void start() {
+            executeOpeningStep(() -> Optional.ofNullable(ShutdownRecord.findPending(storageEnvironment)), shutdown -> {
+                if (shutdown.isEmpty() || confirmedPosition != null) {
+                    openStorage();
+                    return;
+                }
+                witnessClient.claimShutdown(shutdown.get(), confirmed -> {
+                    confirmedPosition = confirmed ? shutdown.get().record().position() : null;
+                    openStorage();
                 });
-            }
+            });
+        }
+
+        private void openStorage() {
+            Watermark position = confirmedPosition;
+            executeOpeningStep(
+                    () -> Storage.open(storageOptions, storageEnvironment, this, position), this::onStorageOpened);
+        }
+
+        /** Passes the result of {@code blockingStep} to {@code onSuccess} on the control loop, or ends this run. */
+        private <T> void executeOpeningStep(Callable<T> blockingStep, Consumer<T> onSuccess) {
+            runtime.getBlockingExecutor().execute(() -> {
+                try {
+                    T result = blockingStep.call();
+                    controlLoop.execute(() -> onSuccess.accept(result));
+                } catch (Exception e) {
+                    controlLoop.execute(() -> {
+                        if (e instanceof StorageRefusedException refused) {
+                            stopWithError(refused);
+                        } else {
+                            reportStorageFailure(e);
+                        }
+                        onRunEnded();
+                    });
+                }
+            });
         }
 
         private void onStorageOpened(Storage.Opened opened) {
+            if (confirmedPosition != null) {
+                confirmedPosition = null;
+                supersessionGraceEndNanos = runtime.getNanoTime() + SUPERSESSION_GRACE_NANOS;
+            }
             storage = opened.storage();
             if (closing) {
-                closeStorage(opened.storage());
+                closeStorage(opened.storage(), new TreeMap<>());
                 return;
             }
             NodeInstance created =
@@ -235,15 +282,26 @@ public final class Node {
             }
             closing = true;
             Storage opened = storage;
-            if (opened != null) {
-                instance.resultNow().stop(() -> closeStorage(opened));
+            if (opened == null) {
+                return;
             }
+            NodeInstance running = instance.resultNow();
+            SortedMap<String, String> candidates =
+                    handingOver && !storageOptions.trustDisk() ? running.chooseWitnesses() : new TreeMap<>();
+            running.stop(() -> controlLoop.execute(() -> witnessClient.depositRunId(
+                    opened.getRunId(), candidates, witnesses -> closeStorage(opened, witnesses))));
         }
 
-        private void closeStorage(Storage opened) {
+        /** Without a witness, the watermark remains the proof. */
+        private void closeStorage(Storage opened, SortedMap<String, String> addressesByWitness) {
             runtime.getBlockingExecutor().execute(() -> {
-                try {
-                    opened.close();
+                try (opened) {
+                    if (!addressesByWitness.isEmpty() && opened.writeShutdownRecord(addressesByWitness)) {
+                        LOG.info(
+                                "Node {} stopped cleanly, with the witnesses {}",
+                                identity.name(),
+                                addressesByWitness.keySet());
+                    }
                 } catch (IOException | RuntimeException e) {
                     LOG.warn("Cannot close the storage of node {}: {}", identity.name(), e.toString());
                 }
@@ -323,7 +381,13 @@ public final class Node {
 
         @Override
         public void onExitRequired(String message) {
-            controlLoop.execute(() -> stopWithError(new IOException(message)));
+            controlLoop.execute(() -> {
+                if (runtime.getNanoTime() - supersessionGraceEndNanos >= 0) {
+                    stopWithError(new IOException(message));
+                } else if (logThrottle.tryAcquire("superseded", runtime.getNanoTime())) {
+                    LOG.warn("The disk of node {} is an old copy; its replicas recover", identity.name());
+                }
+            });
         }
     }
 }

@@ -34,6 +34,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -88,6 +90,7 @@ public final class NodeInstance {
                 options.maxPeerQueueBytes(),
                 options.bulkBytesPerSecond());
         transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);
+        transport.setRunId(storage.getRunId());
         context = new HostingContext(
                 identity.name(),
                 options,
@@ -197,11 +200,17 @@ public final class NodeInstance {
 
     /** Hands this node's primaries to other members. {@code onDone} never runs if this instance stops first. */
     public void handOver(Runnable onDone) {
+        transport.getWitnessTable().refuseDeposits();
         if (controlPlane == null) {
             onDone.run();
         } else {
             transport.getControlLoop().execute(() -> getControlPlane().handOver(onDone));
         }
+    }
+
+    /** See {@link ControlPlane#chooseWitnesses}. */
+    public SortedMap<String, String> chooseWitnesses() {
+        return controlPlane == null ? new TreeMap<>() : controlPlane.chooseWitnesses();
     }
 
     /** Closes the port and all connections. Runs {@code onStopped}, on any loop, once no loop uses the storage. */

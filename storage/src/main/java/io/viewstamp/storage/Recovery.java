@@ -42,11 +42,16 @@ final class Recovery {
         fileNames = directory.listFiles();
     }
 
-    static Recovery recoverDirectory(StorageOptions options, StorageEnvironment environment) throws IOException {
+    static Recovery recoverDirectory(
+            StorageOptions options, StorageEnvironment environment, @Nullable Watermark confirmedPosition)
+            throws IOException {
         // A killed process may have renamed the manifest without syncing it; nothing may be deleted on that basis.
         environment.directory().sync();
         Recovery recovery = new Recovery(options, environment.directory());
-        recovery.recover(environment.watermarkStore().read());
+        recovery.recover(
+                confirmedPosition != null
+                        ? confirmedPosition
+                        : environment.watermarkStore().read());
         return recovery;
     }
 
@@ -143,7 +148,10 @@ final class Recovery {
         boolean laterRunExisted = watermark != null
                 && watermark.runId() != manifest.runId()
                 && watermark.runNumber() >= manifest.runNumber();
-        return usable != null || laterRunExisted ? Condition.STALE : Condition.UNVERIFIED;
+        boolean laterFrameExisted = watermark != null
+                && watermark.runId() == manifest.runId()
+                && watermark.isRevokedAfter(index.getLastSequence());
+        return usable != null || laterRunExisted || laterFrameExisted ? Condition.STALE : Condition.UNVERIFIED;
     }
 
     private void addUnsyncedReferences(List<Frame> frames) throws IOException {
@@ -210,6 +218,9 @@ final class Recovery {
 
     /** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
     void deleteObsoleteFiles() throws IOException {
+        if (fileNames.contains(ShutdownRecord.FILE_NAME)) {
+            directory.delete(ShutdownRecord.FILE_NAME);
+        }
         for (String name : obsoleteFiles) {
             directory.delete(name);
         }

@@ -1,5 +1,6 @@
 package io.viewstamp.storage;
 
+import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,9 +11,10 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One node's data directory. Thread-safe. Only {@link #open} and {@link #close} block. All
+ * One node's data directory. Thread-safe. Only {@link #open}, {@link #writeShutdownRecord} and {@link #close} block. All
  * writes share one increasing write sequence, are atomic, and become durable in that order. After a failure, writes
  * are discarded.
  */
@@ -64,11 +66,26 @@ public final class Storage implements Closeable {
      */
     public static Opened open(StorageOptions options, StorageEnvironment environment, StorageListener listener)
             throws IOException {
+        return open(options, environment, listener, null);
+    }
+
+    /**
+     * Opens the directory as above.
+     *
+     * @param confirmedPosition the position of a {@link ShutdownRecord} that its witnesses have confirmed; it replaces the
+     *     watermark, and must not be passed again once a call has succeeded
+     */
+    public static Opened open(
+            StorageOptions options,
+            StorageEnvironment environment,
+            StorageListener listener,
+            @Nullable Watermark confirmedPosition)
+            throws IOException {
         MonitoredDirectory directory = new MonitoredDirectory(environment.directory());
         Closeable directoryLock = directory.lock();
         try {
             directory.trackLockFile();
-            Recovery recovery = Recovery.recoverDirectory(options, environment);
+            Recovery recovery = Recovery.recoverDirectory(options, environment, confirmedPosition);
             for (CheckpointFile file : recovery.getCheckpoints().values()) {
                 directory.trackStoredFile(file.getName());
             }
@@ -135,6 +152,26 @@ public final class Storage implements Closeable {
     /** Returns how long the sync in progress has taken so far, or 0 if no write is pending. */
     public long getSyncAgeNanos() {
         return log.getSyncAgeNanos();
+    }
+
+    /** Returns the random, non-zero id of this run of the WAL. */
+    public long getRunId() {
+        return log.getRunId();
+    }
+
+    /**
+     * Ends all writing, revokes the watermark and writes a {@link ShutdownRecord}. Returns false, and does neither, if
+     * the storage has failed. Only {@link #close} may follow.
+     */
+    public boolean writeShutdownRecord(SortedMap<String, String> addressesByWitness) throws IOException {
+        tasks.close();
+        if (tasks.hasFailed()) {
+            return false;
+        }
+        // In this order: if both proofs existed, a restart by the watermark would leave the record valid for a copy.
+        Watermark position = log.revokeWatermark();
+        new ShutdownRecord(position, addressesByWitness).writeTo(directory);
+        return true;
     }
 
     /** Waits for running tasks and releases the directory. Writes that are not durable yet may be discarded. */

@@ -36,6 +36,10 @@ final class TaskRunner {
         execute(environment.backgroundExecutor(), task);
     }
 
+    boolean hasFailed() {
+        return failed.get();
+    }
+
     boolean isStopped() {
         return closed || failed.get();
     }

@@ -42,6 +42,17 @@ public interface WatermarkStore {
      *
      * @param runNumber increases with each run
      * @param runId random
+     * @param frameSequence the complement of the sequence once the watermark is revoked
      */
-    record Watermark(long runNumber, long runId, long frameSequence) {}
+    record Watermark(long runNumber, long runId, long frameSequence) {
+        /** Returns a watermark that is behind every frame, so that no release accepts it as proof of a current disk. */
+        Watermark toRevoked() {
+            return new Watermark(runNumber, runId, ~frameSequence);
+        }
+
+        /** Returns true if this watermark was revoked at a later frame than {@code sequence}. */
+        boolean isRevokedAfter(long sequence) {
+            return ~frameSequence > sequence;
+        }
+    }
 }

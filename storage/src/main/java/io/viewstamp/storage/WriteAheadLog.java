@@ -98,6 +98,17 @@ final class WriteAheadLog implements Closeable {
         return writeSequence;
     }
 
+    long getRunId() {
+        return runId;
+    }
+
+    /** Returns the position that the watermark held. Called once no task can run. */
+    Watermark revokeWatermark() {
+        Watermark position = new Watermark(runNumber, runId, writer.getSyncedFrameSequence());
+        environment.watermarkStore().advance(position.toRevoked().frameSequence());
+        return position;
+    }
+
     long getPendingBytes() {
         return pendingBytes;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.storage.StoredGroup.Condition;
+import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -12,16 +13,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests on real files. The crash tests need a simulated disk and are in the simulator module. */
 class LocalStorageTest implements StorageListener {
+    private static final SortedMap<String, String> WITNESSES = new TreeMap<>(Map.of("b", "b:7000", "c", "c:7000"));
     private static final byte[] METADATA = "metadata".getBytes(UTF_8);
     private static final int SEGMENT_SIZE_BYTES = 64 << 10;
 
@@ -209,6 +217,85 @@ class LocalStorageTest implements StorageListener {
         assertThatThrownBy(() -> openStorage("a", false)).hasMessageContaining("format version 9");
     }
 
+    @Test
+    void shutdownRecordReplacesTheWatermark() throws IOException {
+        ShutdownRecord.Pending shutdown = createGroupAndStopCleanly();
+        assertThat(shutdown.confirmedLocally()).isTrue();
+        assertThat(shutdown.record().addressesByWitness()).isEqualTo(WITNESSES);
+        assertThat(readOnlyGroup(false).condition()).isEqualTo(Condition.UNVERIFIED);
+        assertThat(dataPath.resolve(ShutdownRecord.FILE_NAME)).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, CURRENT", "1, STALE"})
+    void comparesTheLogWithAConfirmedPosition(int missingFrameCount, Condition expected) throws IOException {
+        Watermark end = createGroupAndStopCleanly().record().position();
+        bootId = new UUID(0, 2);
+        assertThat(ShutdownRecord.findPending(createEnvironment()).confirmedLocally())
+                .isFalse();
+        Watermark confirmed = new Watermark(end.runNumber(), end.runId(), end.frameSequence() + missingFrameCount);
+        Storage.Opened opened = Storage.open(createOptions("a", false), createEnvironment(), this, confirmed);
+        opened.storage().close();
+        assertThat(opened.groups().getFirst().condition()).isEqualTo(expected);
+    }
+
+    @Test
+    void revokedWatermarkStillProvesACopyOld(@TempDir Path copyPath) throws IOException {
+        createGroup();
+        try (Storage storage = openStorage("a", false).storage()) {
+            for (Path file : listFiles(dataPath, "")) {
+                Files.copy(file, copyPath.resolve(file.getFileName()));
+            }
+            storage.putNodeRecord("key", METADATA);
+            runTasks();
+            assertThat(storage.writeShutdownRecord(WITNESSES)).isTrue();
+        }
+        dataPath = copyPath;
+        assertThat(readOnlyGroup(false).condition()).isEqualTo(Condition.STALE);
+    }
+
+    @Test
+    void failedStorageWritesNoShutdownRecord() throws IOException {
+        try (Storage storage = openStorage("a", false).storage()) {
+            Files.delete(dataPath.resolve(Manifest.FILE_NAME));
+            storage.verifyFiles(Runnable::run, () -> {});
+            assertThat(storage.writeShutdownRecord(WITNESSES)).isFalse();
+        }
+        assertThat(dataPath.resolve(ShutdownRecord.FILE_NAME)).doesNotExist();
+    }
+
+    @Test
+    void ignoresATornDamagedOrLaterShutdownRecord() throws IOException {
+        createGroupAndStopCleanly();
+        Path file = dataPath.resolve(ShutdownRecord.FILE_NAME);
+        byte[] intact = Files.readAllBytes(file);
+        byte[] damaged = intact.clone();
+        damaged[damaged.length - 6] ^= 1;
+        ByteBuffer later = ByteBuffer.wrap(intact.clone()).putInt(Integer.BYTES, 2);
+        Checksums.appendSeal(later.position(intact.length - Checksums.SEAL_SIZE_BYTES));
+        for (byte[] content : List.of(new byte[0], Arrays.copyOf(intact, 40), damaged, later.array())) {
+            Files.write(file, content);
+            assertThat(ShutdownRecord.findPending(createEnvironment())).isNull();
+        }
+    }
+
+    /** A node wrote the fixture, which must never be regenerated. */
+    @Test
+    void readsAShutdownRecordOfVersion1() throws IOException {
+        ShutdownRecord record =
+                ShutdownRecord.readFrom(new LocalDataDirectory(Path.of("src/test/resources/shutdown-v1")));
+        assertThat(record.position()).isEqualTo(new Watermark(1, 7751497874651849383L, 22));
+        assertThat(record.addressesByWitness()).isEqualTo(Map.of("n2", "127.0.0.1:24002", "n3", "127.0.0.1:24003"));
+    }
+
+    private ShutdownRecord.Pending createGroupAndStopCleanly() throws IOException {
+        createGroup();
+        try (Storage storage = openStorage("a", false).storage()) {
+            assertThat(storage.writeShutdownRecord(WITNESSES)).isTrue();
+        }
+        return ShutdownRecord.findPending(createEnvironment());
+    }
+
     private void createGroup() throws IOException {
         try (Storage storage = openStorage("a", false).storage()) {
             storage.openGroup(1, tasks::add).rewrite(METADATA, 0, List.of(), 0);
@@ -224,14 +311,21 @@ class LocalStorageTest implements StorageListener {
     }
 
     private Storage.Opened openStorage(String nodeName, boolean trustDisk) throws IOException {
-        StorageEnvironment environment = new StorageEnvironment(
+        return Storage.open(createOptions(nodeName, trustDisk), createEnvironment(), this);
+    }
+
+    private static StorageOptions createOptions(String nodeName, boolean trustDisk) {
+        return new StorageOptions(nodeName, trustDisk, 4096, SEGMENT_SIZE_BYTES, 4);
+    }
+
+    private StorageEnvironment createEnvironment() {
+        return new StorageEnvironment(
                 new LocalDataDirectory(dataPath),
                 new MappedWatermarkStore(runtimePath, bootId),
                 tasks::add,
                 tasks::add,
                 () -> nowNanos,
                 random);
-        return Storage.open(new StorageOptions(nodeName, trustDisk, 4096, SEGMENT_SIZE_BYTES, 4), environment, this);
     }
 
     private void runTasks() {

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -53,4 +54,7 @@ public interface ControlPlane {
 
     /** Hands this node's primaries to other members, then runs {@code onDone}, within a few seconds at most. */
     void handOver(Runnable onDone);
+
+    /** Returns the addresses, by name, of the reachable nodes that should witness this node's clean shutdown. */
+    SortedMap<String, String> chooseWitnesses();
 }

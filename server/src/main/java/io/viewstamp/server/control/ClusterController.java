@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -121,6 +122,11 @@ public final class ClusterController implements ControlPlane {
     @Override
     public void handOver(Runnable onDone) {
         manager.handOver(onDone);
+    }
+
+    @Override
+    public SortedMap<String, String> chooseWitnesses() {
+        return WitnessSelector.chooseWitnesses(manager, context.identity().name());
     }
 
     private final class MessageReceiver implements NodeRpc.Receiver {

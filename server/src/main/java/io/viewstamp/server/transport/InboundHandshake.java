@@ -99,6 +99,11 @@ final class InboundHandshake implements ChannelListener {
                     .getListener()
                     .onClientConnected(
                             channel, principal, reply.getClusterId(), FeatureLevel.negotiate(hello.getFeatureLevel())));
+        } else if (hello.getPeer().hasDeposit() || hello.getPeer().hasClaimId()) {
+            channel.send(reply.toBuilder()
+                    .setWitnessed(transport.getWitnessTable().handleRequest(hello.getPeer()))
+                    .build());
+            channel.close();
         } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
                 && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");
@@ -171,6 +176,7 @@ final class InboundHandshake implements ChannelListener {
     private void acceptPeer(Hello hello, HelloReply reply) {
         PeerHello peer = hello.getPeer();
         transport.recordFeatureLevel(peer.getNodeName(), hello.getFeatureLevel());
+        transport.getWitnessTable().onPeerConnected(peer);
         boolean control = peer.getPurpose() == Purpose.CONTROL;
         List<Loop> replicaLoops = transport.getReplicaLoops();
         Loop target =

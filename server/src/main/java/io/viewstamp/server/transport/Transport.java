@@ -35,8 +35,10 @@ public final class Transport {
     private final Map<String, Integer> featureLevels = new ConcurrentHashMap<>();
     private final Map<String, PeerActivity> activities = new ConcurrentHashMap<>();
     private final LogThrottle logThrottle = new LogThrottle();
+    private final WitnessTable witnessTable = new WitnessTable();
     private volatile int clusterFeatureLevel = FeatureLevel.UNKNOWN;
     private volatile long clusterId;
+    private volatile long runId;
 
     /** This node's identity in handshakes, its connection limit, and the limits of each outgoing peer connection. */
     public record Settings(
@@ -75,6 +77,15 @@ public final class Transport {
     /** Returns the index of a group's loop. Nodes with equal loop counts agree, so their messages need no hand-off. */
     public int getLoopIndex(long groupId) {
         return (int) Long.remainderUnsigned(groupId, loops.size() - 1);
+    }
+
+    public WitnessTable getWitnessTable() {
+        return witnessTable;
+    }
+
+    /** Sets the id of the storage's run, before the first connection. */
+    public void setRunId(long runId) {
+        this.runId = runId;
     }
 
     public LogThrottle getLogThrottle() {
@@ -226,6 +237,7 @@ public final class Transport {
                         .setNodeName(settings.nodeName)
                         .setAdvertisedAddress(settings.advertisedAddress)
                         .setPurpose(purpose)
+                        .setRunId(runId)
                         .setLoopIndex(loop.getIndex())
                         .setLoopCount(loops.size() - 1))
                 .build();

@@ -50,6 +50,7 @@ public final class FaultInjector {
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final SplittableRandom random;
+    private final ShutdownFaults shutdownFaults;
     private final List<String> hosts = new ArrayList<>();
     private final List<String> clientHosts;
     private final List<Fault> enabledFaults;
@@ -78,6 +79,8 @@ public final class FaultInjector {
     public enum Fault {
         KILL,
         GRACEFUL_RESTART,
+        GRACEFUL_RESTART_ALL,
+        SHUTDOWN_ROLLBACK,
         REBOOT,
         CRASH_DURING_IO,
         KILL_ALL,
@@ -110,6 +113,7 @@ public final class FaultInjector {
         this.network = cluster.getNetwork();
         this.groupsMayShrink = groupsMayShrink;
         this.random = random;
+        shutdownFaults = new ShutdownFaults(cluster, random, () -> active, this::tryAddLoss, this::extendFaultEnd);
         hosts.addAll(cluster.getNodeNames());
         hosts.addAll(clientHosts);
         this.clientHosts = clientHosts;
@@ -376,10 +380,7 @@ public final class FaultInjector {
 
     private void injectFault(Fault fault, Machine machine, long durationNanos) {
         boolean losesState = fault == Fault.DISK_WIPE || fault == Fault.DISK_ROLLBACK || fault == Fault.DISK_CORRUPTION;
-        if (!machine.isRunning()
-                || (losesState && !stateLossAllowed)
-                || (losesState
-                        && !cluster.getMonitor().getLossBudget().tryAddLoss(machine.getName(), groupsMayShrink))) {
+        if (!machine.isRunning() || (losesState && !tryAddLoss(machine))) {
             return;
         }
         scheduler.incrementCounter("fault." + fault);
@@ -392,7 +393,9 @@ public final class FaultInjector {
         }
         switch (fault) {
             case KILL -> machine.stop(false, durationNanos);
-            case GRACEFUL_RESTART -> machine.stopGracefully(durationNanos);
+            case GRACEFUL_RESTART -> shutdownFaults.restartNode(machine, durationNanos);
+            case GRACEFUL_RESTART_ALL -> shutdownFaults.restartAllNodes(durationNanos);
+            case SHUTDOWN_ROLLBACK -> shutdownFaults.restartAndRollBack(machine, durationNanos);
             case REBOOT -> machine.stop(true, durationNanos);
             case CRASH_DURING_IO ->
                 disk.scheduleCrash(random.nextInt(20), () -> {
@@ -438,6 +441,10 @@ public final class FaultInjector {
                                 durationNanos);
             case CONNECTION_RESET -> machine.getProcess().resetConnections(random.nextInt(10, 101));
         }
+    }
+
+    private boolean tryAddLoss(Machine machine) {
+        return stateLossAllowed && cluster.getMonitor().getLossBudget().tryAddLoss(machine.getName(), groupsMayShrink);
     }
 
     private void extendFaultEnd(long durationNanos) {

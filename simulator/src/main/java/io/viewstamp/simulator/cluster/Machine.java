@@ -12,6 +12,7 @@ import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
+import io.viewstamp.storage.ShutdownRecord;
 import io.viewstamp.storage.StorageOptions;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,7 @@ final class Machine {
     private final SplittableRandom random;
     private final SimulatedDisk disk;
     private @Nullable Instance instance;
+    private Runnable afterNextStart = () -> {};
     private boolean exitAllowed;
     private long heapBytes = HEAP_BYTES;
     private long lowDiskEndNanos;
@@ -89,9 +91,13 @@ final class Machine {
                         this::measureDisk),
                 cluster.getMonitor().createObserver(process));
         instance = new Instance(process, runtime, node);
-        if (exitAllowed) {
+        cluster.getMonitor().getShutdowns().onStarted(getName(), disk.readFile(ShutdownRecord.FILE_NAME), process);
+        if (exitAllowed || cluster.getMonitor().hasResumedFromCopy(getName())) {
             allowExit();
         }
+        Runnable action = afterNextStart;
+        afterNextStart = () -> {};
+        action.run();
         // A node that cannot open its disk at the first attempt exits, and its supervisor starts it again.
         onCompletion(node.start(), process, failed -> {
             if (failed) {
@@ -150,6 +156,10 @@ final class Machine {
         getProcess().terminate(!powerLoss);
         instance = null;
         disk.unmount();
+        byte[] shutdownRecord = disk.readFile(ShutdownRecord.FILE_NAME);
+        if (shutdownRecord.length > 0) {
+            cluster.getMonitor().getShutdowns().onShutdown(getName(), shutdownRecord);
+        }
         if (powerLoss) {
             disk.losePower();
             cluster.getNetwork().setPowered(getName(), false);
@@ -158,10 +168,17 @@ final class Machine {
         scheduler.schedule(downtimeNanos, this::start);
     }
 
-    /** Hands over the node's primaries first, as on SIGTERM. */
-    void stopGracefully(long downtimeNanos) {
-        onCompletion(
-                Objects.requireNonNull(instance).node.handOverAndStop(), getProcess(), _ -> stop(false, downtimeNanos));
+    /** Stops as on SIGTERM. {@code onStopped} runs unless another fault ends the process first. */
+    void stopGracefully(boolean powerLoss, long downtimeNanos, Runnable onStopped) {
+        onCompletion(Objects.requireNonNull(instance).node.handOverAndStop(), getProcess(), _ -> {
+            stop(powerLoss, downtimeNanos);
+            onStopped.run();
+        });
+    }
+
+    /** Runs {@code action} when the next process exists, before its first step. */
+    void runAfterNextStart(Runnable action) {
+        afterNextStart = action;
     }
 
     /** Passes whether {@code future} failed to {@code action} in a later event, unless the process has ended. */

@@ -37,8 +37,10 @@ public final class ReplicaMonitor {
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<String, byte[]> checkpointsByPosition = new HashMap<>();
     private final LossBudget lossBudget = new LossBudget();
+    private final ShutdownInvariant shutdowns = new ShutdownInvariant();
     private final Map<String, Long> lastingFaultStartNanosByNode = new HashMap<>();
     private final Set<String> fullDiskNodes = new TreeSet<>();
+    private final Set<String> nodesResumedFromCopy = new TreeSet<>();
     private Consumer<String> onTransition = _ -> {};
     private Consumer<String> onCommit = _ -> {};
     private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
@@ -48,6 +50,9 @@ public final class ReplicaMonitor {
         final TreeMap<Long, Configuration> configurationsByEpoch = new TreeMap<>();
         final Map<String, ReplicaReport> reportsByNode = new TreeMap<>();
         final Set<String> supersededNodes = new TreeSet<>();
+        /** The nodes that resumed from an old copy. They count as losses, although normal, until they recover. */
+        final Set<String> obsoleteNodes = new TreeSet<>();
+
         long lastProposalNanos;
         final ProtocolInvariants invariants = new ProtocolInvariants();
         final LogPrefixInvariant logPrefix = new LogPrefixInvariant(commandsByOpNumber);
@@ -56,6 +61,15 @@ public final class ReplicaMonitor {
     ReplicaMonitor(Scheduler scheduler, Predicate<String> runsInitialRelease) {
         this.runsInitialRelease = runsInitialRelease;
         this.scheduler = scheduler;
+    }
+
+    ShutdownInvariant getShutdowns() {
+        return shutdowns;
+    }
+
+    /** Returns true if witnesses that missed a run of {@code node} have confirmed the shutdown before that run. */
+    boolean hasResumedFromCopy(String node) {
+        return nodesResumedFromCopy.contains(node);
     }
 
     LossBudget getLossBudget() {
@@ -235,7 +249,22 @@ public final class ReplicaMonitor {
                 && !(report.status() == ReplicaStatus.NORMAL && report.primary().equals(node))) {
             reportViolation(node + " serves group " + groupId + " but is no normal primary: " + report);
         }
-        lossBudget.onReplicaChanged(node, groupId, report);
+        if (report.status() != ReplicaStatus.NORMAL || !group.obsoleteNodes.contains(node)) {
+            lossBudget.onReplicaChanged(node, groupId, report);
+        }
+    }
+
+    private void checkResumption(String node, long groupId) {
+        ShutdownInvariant.Resumption resumption = shutdowns.recordResumption(node);
+        scheduler.incrementCounter("resumption." + resumption);
+        if (resumption == ShutdownInvariant.Resumption.REPEATED) {
+            reportViolation(
+                    node + " resumed group " + groupId + " from a shutdown from which an earlier process had resumed");
+        } else if (resumption == ShutdownInvariant.Resumption.AFTER_UNWITNESSED_RUN) {
+            nodesResumedFromCopy.add(node);
+            getGroup(groupId).obsoleteNodes.add(node);
+            getGroup(groupId).invariants.forgetRecovery(node);
+        }
     }
 
     private void reportViolation(String node, long groupId, String violation, ReplicaReport report) {
@@ -263,13 +292,17 @@ public final class ReplicaMonitor {
             @Override
             public void onProtocolEvent(long groupId, ProtocolEvent event) {
                 scheduler.incrementCounter("protocol." + event);
-                if (event == ProtocolEvent.CHECKPOINT_INSTALLED) {
-                    lastOpNumbersByGroup.remove(groupId);
-                } else if (event == ProtocolEvent.RECONFIGURATION_PROPOSED) {
-                    lossBudget.onReconfigurationProposed(groupId);
-                    getGroup(groupId).lastProposalNanos = scheduler.getNowNanos();
-                } else if (event == ProtocolEvent.INCARNATION_SUPERSEDED) {
-                    getGroup(groupId).supersededNodes.add(node);
+                switch (event) {
+                    case CHECKPOINT_INSTALLED -> lastOpNumbersByGroup.remove(groupId);
+                    case RECONFIGURATION_PROPOSED -> {
+                        lossBudget.onReconfigurationProposed(groupId);
+                        getGroup(groupId).lastProposalNanos = scheduler.getNowNanos();
+                    }
+                    case INCARNATION_SUPERSEDED ->
+                        getGroup(groupId).supersededNodes.add(node);
+                    case RESUMED_FROM_DISK -> checkResumption(node, groupId);
+                    case RECOVERY_COMPLETED -> getGroup(groupId).obsoleteNodes.remove(node);
+                    default -> {}
                 }
                 if (scheduler.isTracing()) {
                     scheduler.printTrace("group " + groupId + " " + event);
@@ -311,6 +344,11 @@ public final class ReplicaMonitor {
                 if (process.isAlive()) {
                     scheduler.reportFailure(cause);
                 }
+            }
+
+            @Override
+            public void onOpened() {
+                shutdowns.onOpened(node);
             }
 
             @Override

@@ -140,6 +140,12 @@ public final class SimulatedDisk {
         return Objects.requireNonNull(files.get(name), name).getSizeBytes();
     }
 
+    /** Returns no bytes if the file is absent. */
+    public byte[] readFile(String name) {
+        Inode inode = files.get(name);
+        return inode == null ? new byte[0] : readContent(inode);
+    }
+
     public void flipBit(String name, int position) {
         Objects.requireNonNull(files.get(name), name).flipBit(position);
     }

@@ -29,7 +29,11 @@ final class InitialReleaseFilter {
             }
             Hello hello = Hello.parseFrom(frame);
             carriesReplication = hello.hasPeer() && hello.getPeer().getPurpose() != PeerHello.Purpose.CONTROL;
-            return hello.toBuilder().clearFeatureLevel().build().toByteArray();
+            Hello.Builder filtered = hello.toBuilder().clearFeatureLevel();
+            if (hello.hasPeer()) {
+                filtered.getPeerBuilder().clearRunId().clearWitnessRequest();
+            }
+            return filtered.build().toByteArray();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -38,6 +38,7 @@ public final class ScriptedNode {
     private final Map<ProtocolEvent, Integer> eventCounts = new EnumMap<>(ProtocolEvent.class);
     private NodeOptions options;
     private SimulatedProcess process;
+    private Node node;
     private SimulatedNodeRuntime runtime;
     private int replicaLoopCount = 1;
     private ResourceLimits limits = new ResourceLimits(1L << 40, 1L << 40, 1L << 40, 16_384);
@@ -54,7 +55,7 @@ public final class ScriptedNode {
         disk = new SimulatedDisk(random.split());
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
         return process != null;
     }
 
@@ -93,7 +94,7 @@ public final class ScriptedNode {
             }
         };
         budget = new NodeBudget(identity.name(), limits, () -> diskSpace);
-        Node node = new Node(
+        node = new Node(
                 identity,
                 options,
                 new StorageOptions(identity.name(), false, 512, 256 * 1024, 4),
@@ -192,6 +193,17 @@ public final class ScriptedNode {
 
     public void resetConnections() {
         process.resetConnections(100);
+    }
+
+    /** Begins to stop as on SIGTERM. */
+    public void requestStop() {
+        SimulatedProcess stopping = process;
+        var _ = node.handOverAndStop()
+                .thenRun(() -> cluster.scheduler.schedule(0, () -> {
+                    if (stopping.isAlive()) {
+                        kill();
+                    }
+                }));
     }
 
     public void kill() {

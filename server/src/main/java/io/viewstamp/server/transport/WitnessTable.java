@@ -1,0 +1,46 @@
+package io.viewstamp.server.transport;
+
+import io.viewstamp.protocol.PeerHello;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clean shutdowns of other nodes that this node has witnessed. It must never be stored: an old copy of it would
+ * confirm a shutdown twice. Thread-safe.
+ */
+public final class WitnessTable {
+    static final int MAX_NODE_COUNT = 4096;
+
+    private final Map<String, Deposit> depositsByNode = new HashMap<>();
+    private boolean stopping;
+
+    private record Deposit(long runId, @Nullable Long claimId) {}
+
+    /** Called when this node begins to stop, so that nodes which stop together keep their watermarks. */
+    public synchronized void refuseDeposits() {
+        stopping = true;
+    }
+
+    /** Handles the witness request of an authenticated peer, and returns true if it is accepted. */
+    synchronized boolean handleRequest(PeerHello peer) {
+        String node = peer.getNodeName();
+        if (!peer.hasClaimId()) {
+            if (stopping || depositsByNode.size() >= MAX_NODE_COUNT) {
+                return false;
+            }
+            depositsByNode.put(node, new Deposit(peer.getRunId(), null));
+            return true;
+        }
+        // The first claim wins, and may be repeated because its reply can be lost.
+        Deposit claimed = new Deposit(peer.getRunId(), peer.getClaimId());
+        depositsByNode.replace(node, new Deposit(peer.getRunId(), null), claimed);
+        return claimed.equals(depositsByNode.get(node));
+    }
+
+    /** Forgets the shutdown of a peer that connects from another run, which has made the disk of that shutdown old. */
+    synchronized void onPeerConnected(PeerHello peer) {
+        depositsByNode.computeIfPresent(
+                peer.getNodeName(), (_, deposit) -> deposit.runId == peer.getRunId() ? deposit : null);
+    }
+}
