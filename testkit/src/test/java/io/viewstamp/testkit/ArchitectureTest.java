@@ -75,7 +75,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(toPackagePatterns(
                         "replication statemachine management storage server.control server.hosting server.transport"
-                                + " server.admission server.frontend client.core"))
+                                + " server.admission server.frontend server.shutdown client.core"))
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

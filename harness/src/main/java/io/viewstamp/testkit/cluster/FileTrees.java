@@ -23,7 +23,7 @@ public final class FileTrees {
         }
     }
 
-    static void copyTree(Path source, Path target) {
+    public static void copyTree(Path source, Path target) {
         try {
             for (Path path : listTree(source)) {
                 Files.copy(path, target.resolve(source.relativize(path)));

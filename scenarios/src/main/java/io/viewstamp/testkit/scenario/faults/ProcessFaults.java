@@ -37,7 +37,10 @@ final class ProcessFaults {
 
     void restartNode(Fault fault) throws InterruptedException {
         boolean renewCopy = fault.random().nextInt(3) == 0;
-        stopNodes(fault, List.of(fault.chooseElement(nodes)), node -> { if (fault.kind() == FaultKind.REBOOT || (fault.kind() == FaultKind.GRACEFUL_RESTART && fault.random().nextBoolean())) {
+        stopNodes(fault, List.of(fault.chooseElement(nodes)), node -> {
+            if (fault.kind() == FaultKind.REBOOT
+                    || (fault.kind() == FaultKind.GRACEFUL_RESTART
+                            && fault.random().nextBoolean())) {
                 node.deleteRuntimeDirectory();
             }
             if (renewCopy && Files.isDirectory(node.getDisk().getDirectory())) {
