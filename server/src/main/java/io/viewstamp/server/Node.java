@@ -385,7 +385,7 @@ public final class Node {
                 if (runtime.getNanoTime() - supersessionGraceEndNanos >= 0) {
                     stopWithError(new IOException(message));
                 } else if (logThrottle.tryAcquire("superseded", runtime.getNanoTime())) {
-                    LOG.warn("The disk of node {} is an old copy; its replicas recover", identity.name());
+                    LOG.warn("The disk of node {} is out of date; its replicas recover", identity.name());
                 }
             });
         }

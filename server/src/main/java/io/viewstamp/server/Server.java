@@ -128,7 +128,9 @@ public final class Server implements AutoCloseable {
             }
             return MappedWatermarkStore.open(directory);
         } catch (IOException e) {
-            LOG.warn("There is no runtime directory on tmpfs ({}), so every restart needs recovery", e.getMessage());
+            LOG.warn(
+                    "There is no runtime directory on tmpfs ({}), so a restart after a crash needs recovery",
+                    e.getMessage());
             return WatermarkStore.NONE;
         }
     }

@@ -60,7 +60,7 @@ public final class MappedWatermarkStore implements WatermarkStore {
             reason = e.toString();
         }
         LOG.warn(
-                "Runtime directory {} cannot hold the sync watermark ({}), so every restart needs recovery",
+                "Runtime directory {} cannot hold the sync watermark ({}), so a restart after a crash needs recovery",
                 runtimeDirectory,
                 reason);
         return NONE;
