@@ -32,6 +32,9 @@ public final class Cluster {
         if (drawPercent(random, 20)) {
             nodeNames.forEach(node -> network.setInitialRelease(node, drawPercent(random, 50)));
         }
+        if (drawPercent(random, 20)) {
+            nodeNames.forEach(node -> network.limitPacketRate(node, drawLogUniform(random, 8_000, 100_000)));
+        }
         NodeOptions options = createOptions(random);
         Duration replacementTimeout = Duration.ofMillis(drawLogUniform(random, 1000, 30_000));
         int zoneCount = drawPercent(random, 50) ? 1 : 3;

@@ -8,6 +8,7 @@ import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.disk.SimulatedDisk;
+import io.viewstamp.simulator.runtime.CpuCosts;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
@@ -76,6 +77,9 @@ final class Machine {
         scheduler.printTrace("start " + getName());
         cluster.getNetwork().setPowered(getName(), true);
         SimulatedProcess process = new SimulatedProcess(scheduler, getName(), random.split());
+        if (Randomness.drawPercent(random, 30)) {
+            process.setCpuCosts(CpuCosts.createScaled(Randomness.drawLogUniform(random, 1, 30)));
+        }
         SimulatedNodeRuntime runtime = new SimulatedNodeRuntime(process, cluster.getNetwork(), random.nextInt(1, 3));
         int blockSizeBytes = 2 * SimulatedDisk.SECTOR_SIZE_BYTES;
         int segmentSizeBytes = blockSizeBytes * (int) Randomness.drawLogUniform(random, 16, 128);

@@ -5,8 +5,11 @@ import io.viewstamp.simulator.disk.SimulatedCrash;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** One thread of a process. It wakes up after a random latency, and its tasks take no time. */
+/** One thread of a process. It wakes up after a random latency, and is busy for the {@link CpuCosts} of its tasks. */
 public final class SimulatedLoop implements EventLoop {
+    /** The clock stands still during an event, so a longer iteration is divided into several. */
+    private static final long MAX_CPU_NANOS_PER_EVENT = 200 * Scheduler.MICROSECOND;
+
     private final SimulatedProcess process;
     private final Scheduler scheduler;
     private final long maxLatencyNanos;
@@ -15,6 +18,9 @@ public final class SimulatedLoop implements EventLoop {
     private final Queue<Runnable> tailTasks = new ArrayDeque<>();
     private boolean scheduled;
     private long resumeNanos;
+    private long chargedNanos;
+    private boolean iterating;
+    private int remainingTaskCount;
 
     private SimulatedLoop(SimulatedProcess process, long maxLatencyNanos, int maxTasksPerIteration) {
         this.process = process;
@@ -35,6 +41,11 @@ public final class SimulatedLoop implements EventLoop {
 
     SimulatedProcess getProcess() {
         return process;
+    }
+
+    /** Called by the running task. */
+    void chargeCpuTime(long durationNanos) {
+        chargedNanos += durationNanos;
     }
 
     /** Suspends this thread alone. */
@@ -77,21 +88,38 @@ public final class SimulatedLoop implements EventLoop {
             scheduled = true;
             scheduler.setCurrentProcessName(process.getHost());
             try {
-                runTasks(tasks, Math.min(tasks.size(), maxTasksPerIteration));
-                runTasks(tailTasks, tailTasks.size());
+                runTasks();
             } catch (SimulatedCrash e) {
                 // The disk has already ended the process.
             }
         }
-        scheduled = false;
-        if (!tasks.isEmpty() || !tailTasks.isEmpty()) {
+        long busyNanos = chargedNanos;
+        chargedNanos = 0;
+        stall(busyNanos);
+        boolean hasWork = iterating || !tasks.isEmpty() || !tailTasks.isEmpty();
+        scheduled = hasWork && busyNanos > 0;
+        if (scheduled) {
+            scheduler.schedule(busyNanos, this::runIteration);
+        } else if (hasWork) {
             wakeUp(Math.max(0, suspendedNanos));
         }
     }
 
-    private void runTasks(Queue<Runnable> queue, int count) {
-        for (int index = 0; index < count && process.isAlive(); index++) {
-            queue.remove().run();
+    private void runTasks() {
+        if (!iterating) {
+            iterating = true;
+            remainingTaskCount = Math.min(tasks.size(), maxTasksPerIteration);
+        }
+        while (remainingTaskCount > 0 && process.isAlive()) {
+            remainingTaskCount--;
+            tasks.remove().run();
+            if (chargedNanos >= MAX_CPU_NANOS_PER_EVENT) {
+                return;
+            }
+        }
+        iterating = false;
+        for (int count = tailTasks.size(); count > 0 && process.isAlive(); count--) {
+            tailTasks.remove().run();
         }
     }
 }

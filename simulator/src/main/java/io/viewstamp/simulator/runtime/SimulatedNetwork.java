@@ -25,6 +25,7 @@ public final class SimulatedNetwork {
     private final int sendBufferBytes;
     private final Map<String, Map<String, Link>> links = new HashMap<>();
     private final Map<String, Port> portsByHost = new HashMap<>();
+    private final Map<String, PacketQueue> packetQueuesByHost = new HashMap<>();
     private final Set<String> poweredOffHosts = new HashSet<>();
     private final Set<String> initialReleaseHosts = new HashSet<>();
 
@@ -71,6 +72,15 @@ public final class SimulatedNetwork {
         Link link = getLink(source, target);
         link.extraLatencyNanos = extraLatencyNanos;
         link.slowUntilNanos = scheduler.getNowNanos() + durationNanos;
+    }
+
+    /** Limits the packets that {@code host} sends and receives together. TCP retransmits those that its queue drops. */
+    public void limitPacketRate(String host, long packetsPerSecond) {
+        getPacketQueue(host).setRate(packetsPerSecond);
+    }
+
+    PacketQueue getPacketQueue(String host) {
+        return packetQueuesByHost.computeIfAbsent(host, _ -> new PacketQueue(scheduler));
     }
 
     /** A host without power neither accepts nor refuses connections. */

@@ -16,6 +16,7 @@ public final class SimulatedProcess {
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private boolean alive = true;
     private long resumeNanos;
+    private CpuCosts cpuCosts = CpuCosts.NONE;
 
     public SimulatedProcess(Scheduler scheduler, String host, SplittableRandom random) {
         this.scheduler = scheduler;
@@ -35,6 +36,14 @@ public final class SimulatedProcess {
 
     public SplittableRandom getRandom() {
         return random;
+    }
+
+    public void setCpuCosts(CpuCosts costs) {
+        cpuCosts = costs;
+    }
+
+    CpuCosts getCpuCosts() {
+        return cpuCosts;
     }
 
     public boolean isAlive() {

@@ -15,18 +15,21 @@ import org.jspecify.annotations.Nullable;
 /** One end of a simulated TCP connection. */
 final class Socket implements Connection {
     private static final int OVERSIZED_PREFIX_BYTES = 32;
+    private static final int READ_BYTES = 64 * 1024;
 
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
     private final Scheduler scheduler;
     private final String remoteHost;
     private final SimulatedNetwork.Link link;
+    private final TcpSender tcpSender;
     private final Queue<Segment> inFlight = new ArrayDeque<>();
     private final Queue<byte[]> received = new ArrayDeque<>();
     private List<byte[]> unflushed = new ArrayList<>();
     private final boolean initiator;
     private final @Nullable InitialReleaseFilter filter;
     private SimulatedLoop loop;
+
     private boolean handshakeSent;
     private @Nullable Socket peer;
     private @Nullable ConnectionHandler handler;
@@ -57,6 +60,11 @@ final class Socket implements Connection {
         process = loop.getProcess();
         scheduler = process.getScheduler();
         link = network.getLink(process.getHost(), remoteHost);
+        tcpSender = new TcpSender(
+                scheduler,
+                network.getPacketQueue(process.getHost()),
+                network.getPacketQueue(remoteHost),
+                this::addSegment);
     }
 
     void open(Socket otherEnd, Function<EventLoop, ConnectionHandler> handlerFactory) {
@@ -78,6 +86,7 @@ final class Socket implements Connection {
         if (!closed) {
             byte[] frame = filterFrame(Arrays.copyOfRange(buffer, offset, offset + length));
             unflushed.add(frame);
+            loop.chargeCpuTime(process.getCpuCosts().getFrameNanos(length));
             unconsumedBytes += frame.length;
             writable &= unconsumedBytes < network.getSendBufferBytes();
         }
@@ -102,7 +111,8 @@ final class Socket implements Connection {
     @Override
     public void flush() {
         if (!closed && !unflushed.isEmpty()) {
-            transmit(unflushed, false);
+            loop.chargeCpuTime(process.getCpuCosts().systemCallNanos());
+            tcpSender.write(unflushed, false);
             unflushed = new ArrayList<>();
         }
     }
@@ -158,7 +168,7 @@ final class Socket implements Connection {
             closed = true;
             process.removeSocket(this);
             if (notifyPeer) {
-                transmit(List.of(), true);
+                tcpSender.write(List.of(), true);
             }
         }
     }
@@ -171,13 +181,14 @@ final class Socket implements Connection {
     void reset() {
         for (Socket end : List.of(this, getPeer())) {
             end.inFlight.clear();
+            end.tcpSender.discardUnsentFrames();
             end.endReceived = true;
             end.requestDispatch();
         }
     }
 
-    private void transmit(List<byte[]> frames, boolean last) {
-        long latencyNanos = link.drawLatencyNanos();
+    private void addSegment(long queueDelayNanos, List<byte[]> frames, boolean last) {
+        long latencyNanos = queueDelayNanos + link.drawLatencyNanos();
         inFlight.add(new Segment(scheduler.getNowNanos() + latencyNanos, frames, last));
         if (inFlight.size() == 1) {
             scheduler.schedule(latencyNanos, this::deliverSegments);
@@ -201,7 +212,7 @@ final class Socket implements Connection {
         if (closed) {
             // The host answers data for a connection that it no longer has with a reset.
             if (!segment.last && inFlight.isEmpty()) {
-                transmit(List.of(), true);
+                tcpSender.write(List.of(), true);
             }
         } else if (!endReceived) {
             received.addAll(segment.frames);
@@ -228,12 +239,21 @@ final class Socket implements Connection {
             requestDispatch();
             return;
         }
+        long readBytes = 0;
         while (handler != null && !closed && !moving) {
             if (isWritableAgain()) {
                 writable = true;
                 handler.onWritable();
             } else if (reading && !received.isEmpty()) {
-                dispatchFrame(handler, received.remove());
+                if (readBytes >= getMaxBytesPerIteration()) {
+                    requestDispatch();
+                    return;
+                }
+                byte[] frame = received.remove();
+                CpuCosts costs = process.getCpuCosts();
+                loop.chargeCpuTime((readBytes == 0 ? costs.systemCallNanos() : 0) + costs.getFrameNanos(frame.length));
+                readBytes += Integer.BYTES + frame.length;
+                dispatchFrame(handler, frame);
             } else if (reading && endReceived) {
                 abandon(true);
                 handler.onClosed(ConnectionHandler.CloseCause.CLOSED_BY_REMOTE, "connection reset");
@@ -241,6 +261,11 @@ final class Socket implements Connection {
                 return;
             }
         }
+    }
+
+    /** As in the Netty runtime, a peer gets more reads than a client. */
+    private long getMaxBytesPerIteration() {
+        return (long) READ_BYTES * Math.clamp(maxFrameBytes >> 20, 1, 16);
     }
 
     private void dispatchFrame(ConnectionHandler target, byte[] frame) {

@@ -11,6 +11,7 @@ import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.disk.SimulatedDisk;
+import io.viewstamp.simulator.runtime.CpuCosts;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
@@ -120,6 +121,11 @@ public final class ScriptedNode {
 
     public void pause(long durationMillis) {
         process.pause(durationMillis * Scheduler.MILLISECOND);
+    }
+
+    /** Lasts until the process ends. */
+    public void setCpuCosts(CpuCosts costs) {
+        process.setCpuCosts(costs);
     }
 
     public void stallDisk(long durationMillis) {
