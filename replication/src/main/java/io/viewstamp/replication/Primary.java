@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Normal operation on the primary (section 4.1). An entry commits once any f+1 members hold it durably. */
 final class Primary implements Role {
-    private static final int MAX_UNCOMMITTED_BYTES = 8 * 1024 * 1024;
 
     /** How much log a lagging backup may keep in memory, so that a short outage needs no checkpoint transfer. */
     private static final int MAX_RETAINED_BYTES = 16 * 1024 * 1024;
@@ -28,6 +27,7 @@ final class Primary implements Role {
     private final ReplicaState state;
     private final List<BackupProgress> backups = new ArrayList<>();
     private final ReadRounds readRounds;
+    private final AppendWindow appendWindow = new AppendWindow();
     private @Nullable ReconfigurationRequest reconfiguration;
 
     /** Once this entry commits, so has every entry of an earlier view, and reads are current. */
@@ -73,7 +73,11 @@ final class Primary implements Role {
     }
 
     boolean isAcceptingCommands() {
-        return serving && !epochEnding && state.log.getBytesAfter(state.getCommitNumber()) < MAX_UNCOMMITTED_BYTES;
+        return serving && !epochEnding && appendWindow.isOpen(getUncommittedBytes());
+    }
+
+    private long getUncommittedBytes() {
+        return state.log.getBytesAfter(state.getCommitNumber());
     }
 
     void confirmView(Runnable action) {
@@ -178,6 +182,10 @@ final class Primary implements Role {
             reachableCount += context.host.isReachable(backup.node) ? 1 : 0;
         }
         readRounds.tick();
+        appendWindow.tick(getUncommittedBytes(), readRounds.getDelayMillis());
+        if (readRounds.isIdle() && appendWindow.needsReadRound(getUncommittedBytes())) {
+            confirmView(() -> {});
+        }
         if (reconfiguration != null && reconfiguration.isExpired()) {
             reconfiguration = null;
         }

@@ -13,7 +13,7 @@ import java.util.List;
  * moves to the end of the list. journal/read-rounds.md compares this with asking all backups.
  */
 final class ReadRounds {
-    private record Waiter(long round, Runnable action) {}
+    private record Waiter(long round, long arrivalMillis, Runnable action) {}
 
     private final ReplicaContext context;
     private final List<BackupProgress> backups;
@@ -34,8 +34,12 @@ final class ReadRounds {
         return waiters.isEmpty();
     }
 
+    long getDelayMillis() {
+        return isIdle() ? 0 : context.clock.getMillisSince(waiters.getFirst().arrivalMillis());
+    }
+
     void add(Runnable action) {
-        waiters.add(new Waiter(startedRound + 1, action));
+        waiters.add(new Waiter(startedRound + 1, context.clock.getMillis(), action));
         if (!roundNeeded) {
             roundNeeded = true;
             context.host.requestFlush();
