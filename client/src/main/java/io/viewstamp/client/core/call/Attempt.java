@@ -20,9 +20,14 @@ final class Attempt extends OpenRequest {
     @Nullable
     Attempt previous;
 
+    private final NamespaceChannel channel;
+    private final Call.Kind callKind;
+
     Attempt(Call call, Member member, int viewCount) {
         super(call.kind == Call.Kind.STREAM ? Kind.STREAM : Kind.PROMPT);
         this.call = call;
+        this.channel = call.channel;
+        this.callKind = call.kind;
         this.member = member;
         this.viewCount = viewCount;
     }
@@ -30,9 +35,13 @@ final class Attempt extends OpenRequest {
     @Override
     protected void onResponse(Response response, long nowNanos) {
         if (call != null) {
-            call.channel.onResponse(call, this, response, nowNanos);
-        } else if (!response.hasFailure()) {
+            channel.onResponse(call, this, response, nowNanos);
+            return;
+        }
+        if (!response.hasFailure()) {
             member.recordResponse(nowNanos);
         }
+        // Otherwise a queue whose responses all miss their deadlines would never recover.
+        channel.shedLateCalls(callKind, member, nowNanos);
     }
 }

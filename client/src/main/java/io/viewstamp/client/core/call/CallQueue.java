@@ -22,7 +22,10 @@ final class CallQueue {
     private static final ExponentialBackoff OVERLOAD_DELAY_NANOS =
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
 
-    private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
+    /** A read also waits for its read round, which a saturated link between nodes delays. That delay has a longer target. */
+private static final int READ_DELAY_DIVISOR = 5;
+
+private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
     private @Nullable Call head;
     private @Nullable Call tail;
 
@@ -139,8 +142,11 @@ final class CallQueue {
 
     void recordResult(Attempt attempt, Response response, long nowNanos) {
         overloadCount = 0;
-        window.recordDelay(
-                Durations.fromUnsignedMillis(response.getQueueDelayMillis()),
+        long delayNanos = Durations.fromUnsignedMillis(response.getQueueDelayMillis());
+if (!response.hasWrite()) {
+delayNanos = Math.max(delayNanos, Durations.fromUnsignedMillis(response.getServerDelayMillis()) / READ_DELAY_DIVISOR);
+}
+window.recordDelay(delayNanos,
                 attempt.sentNanos,
                 inFlightCount,
                 nowNanos);

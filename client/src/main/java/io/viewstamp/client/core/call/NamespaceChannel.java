@@ -300,14 +300,18 @@ public final class NamespaceChannel {
             recordServing(attempt.member, nowNanos);
             call.completion.onSuccess(response);
         }
-        // Renewals and streams are few, and are worth a late attempt.
-        if (queue.hasUnsentCalls() && (call.kind == Call.Kind.READ || call.kind == Call.Kind.WRITE)) {
+        shedLateCalls(call.kind, attempt.member, nowNanos);
+        sendCalls(nowNanos);
+    }
+
+    /** Called after each response of {@code member}. Renewals and streams are few, and are worth a late attempt. */
+    void shedLateCalls(Call.Kind kind, Member member, long nowNanos) {
+        CallQueue queue = calls.getQueue(kind);
+        if (queue.hasUnsentCalls() && (kind == Call.Kind.READ || kind == Call.Kind.WRITE)) {
             calls.failCalls(
-                    queue.listLateCalls(
-                            attempt.member.connection.getRoundTrips().getMeanNanos(), nowNanos),
+                    queue.listLateCalls(member.connection.getRoundTrips().getMeanNanos(), nowNanos),
                     getOverloadFailure());
         }
-        sendCalls(nowNanos);
     }
 
     private void handleFailure(Call call, Attempt attempt, Response response, long nowNanos) {

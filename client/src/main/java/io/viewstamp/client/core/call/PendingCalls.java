@@ -75,7 +75,11 @@ final class PendingCalls {
     }
 
     CallQueue getQueue(Call call) {
-        return switch (call.kind) {
+        return getQueue(call.kind);
+    }
+
+    CallQueue getQueue(Call.Kind kind) {
+        return switch (kind) {
             case RENEWAL -> renewals;
             case WRITE -> writes.getQueue();
             case READ -> reads;
