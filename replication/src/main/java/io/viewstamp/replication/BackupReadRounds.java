@@ -55,6 +55,7 @@ final class BackupReadRounds {
         if (response.nonce() != nonce) {
             return;
         }
+        Invariants.requireAtMost("answered round", response.round(), "started round", startedRound);
         if (!context.isPrimary(sender)) {
             roundsByBackup.merge(sender, response.round(), Math::max);
         } else if (response.round() > primaryRound) {

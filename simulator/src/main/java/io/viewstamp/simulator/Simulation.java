@@ -1,9 +1,11 @@
 package io.viewstamp.simulator;
 
 import io.viewstamp.replication.Configuration;
+import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.cluster.FaultInjector;
 import io.viewstamp.simulator.cluster.FaultInjector.Fault;
+import io.viewstamp.simulator.cluster.ReplicaMonitor;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;
@@ -14,6 +16,7 @@ import io.viewstamp.testkit.checker.HistoryChecker;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -111,6 +114,9 @@ public final class Simulation {
         if (Randomness.drawPercent(random, 1)) {
             checkTimeBounds();
         }
+        if (Randomness.drawPercent(random, 2)) {
+            checkBacklogOfBackup();
+        }
         if (Randomness.drawPercent(random, 10)) {
             checkReturnAfterDeclaredLoss();
         }
@@ -152,13 +158,43 @@ public final class Simulation {
         String namespace = Randomness.drawElement(random, workload.getNamespaces());
         long groupId = workload.getGroupId(namespace);
         scheduler.runFor(MAX_RETRANSMISSION_NANOS);
-        ProbeClient probe = new ProbeClient(cluster, namespace, random.split());
+        ProbeClient probe = new ProbeClient(cluster, "probe", namespace, random.split());
         probe.checkWritesLeaveSilentPrimary(groupId);
 
         long sessionId = probe.abandonSession();
         faults.runWithBacklog(groupId, BACKLOG_NANOS);
-        if (new ProbeClient(cluster, namespace, random.split()).hasSession(sessionId)) {
+        if (new ProbeClient(cluster, "probe", namespace, random.split()).hasSession(sessionId)) {
             throw new AssertionError("session_id=" + sessionId + " of a dead client has not expired in " + namespace);
+        }
+        workload.resetProgress();
+        awaitProgress("end of the backlog", workload::listMissingRecovery);
+    }
+
+    /** No session expires while renewals may be waiting at a backup, which the primary cannot see by itself. */
+    private void checkBacklogOfBackup() {
+        scheduler.printTrace("PHASE backlog of a backup");
+        String namespace = Randomness.drawElement(random, workload.getNamespaces());
+        long groupId = workload.getGroupId(namespace);
+        scheduler.runFor(MAX_RETRANSMISSION_NANOS);
+        ReplicaMonitor monitor = cluster.getMonitor();
+        String member = Randomness.drawElement(
+                random, monitor.getLatestConfiguration(groupId).members());
+        ReplicaReport report = monitor.findReport(groupId, member);
+        if (!new ProbeClient(cluster, "renewer", namespace, random.split()).tryOpenSessionThrough(member)) {
+            return;
+        }
+        long sessionId = new ProbeClient(cluster, "probe", namespace, random.split()).abandonSession();
+        for (int pauseCount = 0; pauseCount < 25; pauseCount++) {
+            faults.runWithBriefPause(List.of(member));
+        }
+        boolean hasSession = new ProbeClient(cluster, "probe", namespace, random.split()).hasSession(sessionId);
+        // The balancer may have replaced the member or its primary.
+        if (Objects.equals(report, monitor.findReport(groupId, member))) {
+            scheduler.incrementCounter("check.backlog_of_backup");
+            if (!hasSession) {
+                throw new AssertionError(
+                        "session_id=" + sessionId + " in " + namespace + " expired during a backlog of " + member);
+            }
         }
         workload.resetProgress();
         awaitProgress("end of the backlog", workload::listMissingRecovery);

@@ -183,9 +183,14 @@ public final class FaultInjector {
                         .listServingNodes(groupId)
                         .forEach(node -> injectFault(Fault.KILL, getMachine(node), drawMillisAsNanos(random, 20, 500)));
             }
-            cluster.getMachines().forEach(machine -> injectFault(Fault.PAUSE, machine, 130 * Scheduler.MILLISECOND));
-            scheduler.runFor(300 * Scheduler.MILLISECOND);
+            runWithBriefPause(cluster.getNodeNames());
         }
+    }
+
+    /** Runs the simulation for 300 ms, in which {@code nodes} pause for long enough to report a backlog. */
+    public void runWithBriefPause(List<String> nodes) {
+        nodes.forEach(node -> injectFault(Fault.PAUSE, getMachine(node), 130 * Scheduler.MILLISECOND));
+        scheduler.runFor(300 * Scheduler.MILLISECOND);
     }
 
     /** Stops injecting, and returns how long the current faults still last. */

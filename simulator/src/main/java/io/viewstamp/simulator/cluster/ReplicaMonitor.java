@@ -1,6 +1,9 @@
 package io.viewstamp.simulator.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.protocol.FeatureGate;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.Replica;
@@ -23,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Observes every replica, and checks after each step that the members of a group agree. */
 public final class ReplicaMonitor {
@@ -146,6 +150,11 @@ public final class ReplicaMonitor {
         return descriptions;
     }
 
+    /** Returns the last report of the group's replica on {@code node}, or null. */
+    public @Nullable ReplicaReport findReport(long groupId, String node) {
+        return getGroup(groupId).reportsByNode.get(node);
+    }
+
     public List<String> listServingNodes(long groupId) {
         return getGroup(groupId).reportsByNode.values().stream()
                 .filter(ReplicaReport::serving)
@@ -198,20 +207,23 @@ public final class ReplicaMonitor {
         return groups.computeIfAbsent(groupId, _ -> new Group());
     }
 
-    private static boolean raisesFeatureLevel(byte[] command) {
+    private static boolean exceedsInitialLevel(byte[] command) {
+        if (command.length == 0) {
+            return false;
+        }
         try {
-            return command.length > 0
-                    && LogEntry.parser()
-                            .parseFrom(command, 1, command.length - 1)
-                            .hasFeatureLevel();
+            LogEntry entry = LogEntry.parser().parseFrom(command, 1, command.length - 1);
+            return entry.hasFeatureLevel()
+                    || FeatureGate.getRequiredLevel(Request.newBuilder().setWrite(entry.getWrite()))
+                            > FeatureLevel.INITIAL;
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError("a committed command is malformed", e);
         }
     }
 
     private void checkCommand(String node, long groupId, long opNumber, byte[] command) {
-        if (runsInitialRelease.test(node) && raisesFeatureLevel(command)) {
-            reportViolation(node + " runs the first release, and executed a feature level in group " + groupId);
+        if (runsInitialRelease.test(node) && exceedsInitialLevel(command)) {
+            reportViolation(node + " runs the first release, and executed an entry of a later one in group " + groupId);
         }
         byte[] expected = getGroup(groupId).commandsByOpNumber.putIfAbsent(opNumber, command);
         if (expected == null) {

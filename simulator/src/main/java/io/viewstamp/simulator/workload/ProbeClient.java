@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A new client on its own host, which checks the time bounds of a cluster that has recovered from its faults. */
 public final class ProbeClient {
-    private static final String HOST = "probe";
+    private static final String KEY = "probe";
     private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
     /** Below the time after which the client closes a silent connection. */
@@ -22,26 +22,38 @@ public final class ProbeClient {
     private final ClientProcess process;
     private final Namespace namespace;
 
-    public ProbeClient(Cluster cluster, String namespaceName, SplittableRandom random) {
+    public ProbeClient(Cluster cluster, String host, String namespaceName, SplittableRandom random) {
         this.cluster = cluster;
-        process = new ClientProcess(cluster, HOST, TIMEOUT, random);
+        process = new ClientProcess(cluster, host, TIMEOUT, random);
         namespace = process.client.getNamespace(namespaceName);
     }
 
     /** Cuts this client off from the primary. Its writes must continue on a backup, as its reads do. */
     public void checkWritesLeaveSilentPrimary(long groupId) {
-        awaitSuccess(() -> namespace.deleteAsync(HOST));
+        awaitSuccess(() -> namespace.deleteAsync(KEY));
         for (String primary : cluster.getMonitor().listServingNodes(groupId)) {
-            cluster.getNetwork().blockLink(HOST, primary, 2 * MAX_WRITE_LAG_NANOS);
+            cluster.getNetwork().blockLink(process.process.getHost(), primary, 2 * MAX_WRITE_LAG_NANOS);
         }
-        List<? extends CompletableFuture<?>> writes = Stream.generate(() -> namespace.deleteAsync(HOST))
+        List<? extends CompletableFuture<?>> writes = Stream.generate(() -> namespace.deleteAsync(KEY))
                 .limit(process.random.nextInt(1, 10))
                 .toList();
-        awaitSuccess(() -> namespace.getAsync(HOST));
+        awaitSuccess(() -> namespace.getAsync(KEY));
         if (!process.scheduler.runUntil(
                 () -> writes.stream().allMatch(CompletableFuture::isDone), MAX_WRITE_LAG_NANOS)) {
             throw new AssertionError("writes to " + namespace.getName() + " wait for a member that reads have left");
         }
+    }
+
+    /** Opens a session that is renewed through {@code node} alone. Returns false if that node does not serve it. */
+    public boolean tryOpenSessionThrough(String node) {
+        for (String other : cluster.getNodeNames()) {
+            if (!other.equals(node)) {
+                cluster.getNetwork().blockLink(process.process.getHost(), other, 2 * TIMEOUT.toNanos());
+            }
+        }
+        CompletableFuture<?> session = namespace.openSessionAsync(Duration.ofSeconds(2));
+        return process.scheduler.runUntil(session::isDone, TIMEOUT.toNanos() / 4)
+                && !session.isCompletedExceptionally();
     }
 
     /** Opens a session, ends the process, and returns the session's id. */

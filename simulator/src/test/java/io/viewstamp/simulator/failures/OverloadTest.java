@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.failures;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.control.Requests;
@@ -12,22 +13,20 @@ import org.junit.jupiter.api.Test;
 class OverloadTest extends ScriptedFailureTest {
     private static final String NEIGHBOR = "neighbor";
     private static final int CLIENT_COUNT = 12;
-    private static final int OVERLOAD_SECONDS = 10;
+    private static final int OVERLOAD_SECONDS = 8;
 
     @Test
     void exhaustedCpuCostsNoGoodputSessionOrView() {
         startCluster();
-        cluster.getNodeNames()
-                .forEach(node ->
-                        cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(Integer.getInteger("slow", 30))));
-        checkOverload(Integer.getInteger("cap", 7_000));
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).setCpuCosts(CpuCosts.createScaled(30)));
+        checkOverload(7_000);
     }
 
     @Test
     void exhaustedPacketRateCostsNoGoodputSessionOrView() {
         startCluster();
-        cluster.getNodeNames().forEach(node -> cluster.network.limitPacketRate(node, Integer.getInteger("pps", 8_000)));
-        checkOverload(Integer.getInteger("pcap", 5_000));
+        cluster.getNodeNames().forEach(node -> cluster.network.limitPacketRate(node, 8_000));
+        checkOverload(5_000);
     }
 
     private void checkOverload(int capacityPerSecond) {
@@ -40,22 +39,26 @@ class OverloadTest extends ScriptedFailureTest {
                 .map(worker -> worker.await(worker.openSession().campaignAsync(worker.host, "")))
                 .toList();
         int viewChangeCount = countViewChanges();
-        for (double f : new double[] {0.7, 1, 1.3, 3, 0.3}) {
-            OpenLoopLoad hot = new OpenLoopLoad(
-                    cluster.scheduler,
-                    workers,
-                    ScriptedClient.NAMESPACE,
-                    (int) (f * capacityPerSecond),
-                    OVERLOAD_SECONDS);
-            OpenLoopLoad neighbor = new OpenLoopLoad(cluster.scheduler, workers, NEIGHBOR, 100, OVERLOAD_SECONDS);
-            long t = System.nanoTime();
-            cluster.runForMillis((OVERLOAD_SECONDS + 2) * 1000L);
-            System.out.println("RES " + seed + " offered=" + f * capacityPerSecond + " good=" + hot.getGoodput()
-                    + " nb=" + neighbor.getSuccessRatio() + " lead="
-                    + leaderships.stream().filter(Leadership::isLeader).count() + " vc="
-                    + (countViewChanges() - viewChangeCount) + " " + cluster.scheduler.getCounters() + " ms="
-                    + (System.nanoTime() - t) / 1000000);
-        }
+
+        OpenLoopLoad overload = new OpenLoopLoad(
+                cluster.scheduler, workers, ScriptedClient.NAMESPACE, 3 * capacityPerSecond, OVERLOAD_SECONDS);
+        OpenLoopLoad neighbor = new OpenLoopLoad(cluster.scheduler, workers, NEIGHBOR, 100, OVERLOAD_SECONDS);
+        cluster.runForMillis((OVERLOAD_SECONDS + 3) * 1000L);
+        OpenLoopLoad laterLoad =
+                new OpenLoopLoad(cluster.scheduler, workers, ScriptedClient.NAMESPACE, capacityPerSecond / 4, 1);
+        cluster.runForMillis(2_000);
+
+        assertThat(overload.getGoodput())
+                .as("goodput")
+                .isBetween(capacityPerSecond * 7 / 10, capacityPerSecond * 3 / 2);
+        assertThat(neighbor.getSuccessRatio())
+                .as("success ratio of the neighbor")
+                .isGreaterThan(0.85);
+        assertThat(leaderships).allMatch(Leadership::isLeader);
+        assertThat(countViewChanges()).as("view changes").isEqualTo(viewChangeCount);
+        assertThat(laterLoad.getSuccessRatio())
+                .as("success ratio after the overload")
+                .isOne();
     }
 
     private int countViewChanges() {

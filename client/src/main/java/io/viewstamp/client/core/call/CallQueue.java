@@ -23,9 +23,9 @@ final class CallQueue {
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
 
     /** A read also waits for its read round, which a saturated link between nodes delays. That delay has a longer target. */
-private static final int READ_DELAY_DIVISOR = 5;
+    private static final int READ_DELAY_DIVISOR = 5;
 
-private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
+    private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
     private @Nullable Call head;
     private @Nullable Call tail;
 
@@ -143,13 +143,11 @@ private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_
     void recordResult(Attempt attempt, Response response, long nowNanos) {
         overloadCount = 0;
         long delayNanos = Durations.fromUnsignedMillis(response.getQueueDelayMillis());
-if (!response.hasWrite()) {
-delayNanos = Math.max(delayNanos, Durations.fromUnsignedMillis(response.getServerDelayMillis()) / READ_DELAY_DIVISOR);
-}
-window.recordDelay(delayNanos,
-                attempt.sentNanos,
-                inFlightCount,
-                nowNanos);
+        if (!response.hasWrite()) {
+            delayNanos = Math.max(
+                    delayNanos, Durations.fromUnsignedMillis(response.getServerDelayMillis()) / READ_DELAY_DIVISOR);
+        }
+        window.recordDelay(delayNanos, attempt.sentNanos, inFlightCount, nowNanos);
     }
 
     /** All refusals during one pause count as one. */
