@@ -13,8 +13,9 @@ import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.security.NodeSecurity;
 import java.net.SocketAddress;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing and adding a listener have no result.
 final class AcceptedConnections extends ServerTransportFilter {
-    /** This many connections beyond the budget may wait for the handshake that tells them the reason. */
+    /** This many connections beyond the budget may wait for the handshake that tells them the reason. Then the oldest is closed. */
     private static final int MAX_REFUSED_CONNECTION_COUNT = 64;
 
     private static final long REFUSAL_TIMEOUT_SECONDS = 2;
@@ -41,7 +42,7 @@ final class AcceptedConnections extends ServerTransportFilter {
     private final @Nullable NodeSecurity security;
     private final ResourceBudget budget;
     private final Supplier<LoopConnections> currentLoopConnections;
-    private final Semaphore refusalPermits = new Semaphore(MAX_REFUSED_CONNECTION_COUNT);
+    private final Queue<ClientConnection> refusedConnections = new ArrayBlockingQueue<>(MAX_REFUSED_CONNECTION_COUNT);
 
     /** gRPC reveals only the addresses of a connection. */
     private final Map<Endpoints, Admission> admissions = new ConcurrentHashMap<>();
@@ -70,17 +71,9 @@ final class AcceptedConnections extends ServerTransportFilter {
 
     private void initializeChannel(Channel channel) {
         boolean isAdmitted = budget.getUsed() < (long) (budget.getLimit() * MAX_UTILIZATION) && budget.tryAcquire(1);
-        if (!isAdmitted && !refusalPermits.tryAcquire()) {
-            channel.close();
-            return;
+        if (isAdmitted) {
+            channel.closeFuture().addListener(_ -> budget.release(1));
         }
-        channel.closeFuture().addListener(_ -> {
-            if (isAdmitted) {
-                budget.release(1);
-            } else {
-                refusalPermits.release();
-            }
-        });
         ClientConnection connection = new ClientConnection(
                 channel, currentLoopConnections.get(), security == null ? null : security.secureInboundHttp2(channel));
         channel.pipeline().addFirst(connection);
@@ -89,8 +82,19 @@ final class AcceptedConnections extends ServerTransportFilter {
         admissions.put(endpoints, admission);
         channel.closeFuture().addListener(_ -> admissions.remove(endpoints, admission));
         if (!isAdmitted) {
-            channel.eventLoop().schedule(connection::closeChannel, REFUSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            addRefusedConnection(connection);
         }
+    }
+
+    private void addRefusedConnection(ClientConnection connection) {
+        while (!refusedConnections.offer(connection)) {
+            ClientConnection oldest = refusedConnections.poll();
+            if (oldest != null) {
+                oldest.closeChannel();
+            }
+        }
+        connection.channel.closeFuture().addListener(_ -> refusedConnections.remove(connection));
+        connection.channel.eventLoop().schedule(connection::closeChannel, REFUSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Adds {@link ClientConnection#ATTRIBUTE}, unless the connection is refused or has closed. */

@@ -203,16 +203,21 @@ class EtcdBudgetTest {
         Status status = Status.OK;
         while (status.isOk()) {
             assertThat(clients).hasSizeLessThan(10_000);
-            for (int index = 0; index < 50; index++) {
-                clients.add(new Socket(address.getAddress(), address.getPort()));
-            }
-            status = connectClient()
-                    .startCall(EtcdMethods.LEASE_LEASES, Etcd.NoFields.getDefaultInstance(), 1)
-                    .status()
-                    .join();
+            status = callAfterSilentConnections(50);
         }
         assertThat(status.getDescription()).contains("node n1 has exhausted its budget of connections");
+        assertThat(callAfterSilentConnections(100).getDescription()).contains("budget of connections");
         assertSmallCallsSucceed();
+    }
+
+    private Status callAfterSilentConnections(int connectionCount) throws IOException {
+        for (int index = 0; index < connectionCount; index++) {
+            clients.add(new Socket(address.getAddress(), address.getPort()));
+        }
+        return connectClient()
+                .startCall(EtcdMethods.LEASE_LEASES, Etcd.NoFields.getDefaultInstance(), 1)
+                .status()
+                .join();
     }
 
     private EtcdClient connectClient() {
