@@ -5,6 +5,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class NettyNetwork implements Network {
     private final EventLoopGroup replicaGroup;
     private final Executor resolverExecutor;
     private final @Nullable NodeSecurity security;
+    private final Consumer<String> failureHandler;
 
     /** Attempts share a lookup in progress, which bounds the resolver's queue while DNS does not answer. */
     private final Map<InetSocketAddress, CompletableFuture<List<InetSocketAddress>>> lookups =
@@ -53,12 +56,14 @@ final class NettyNetwork implements Network {
             EventLoopGroup acceptorGroup,
             EventLoopGroup replicaGroup,
             Executor resolverExecutor,
-            @Nullable NodeSecurity security) {
+            @Nullable NodeSecurity security,
+            Consumer<String> failureHandler) {
         this.listenAddress = listenAddress;
         this.acceptorGroup = acceptorGroup;
         this.replicaGroup = replicaGroup;
         this.resolverExecutor = resolverExecutor;
         this.security = security;
+        this.failureHandler = failureHandler;
     }
 
     @Override
@@ -84,7 +89,11 @@ final class NettyNetwork implements Network {
                             + bound.cause().getMessage(),
                     bound.cause());
         }
+        ChannelFutureListener closeListener = _ -> failureHandler.accept(
+                "the listening socket " + NetUtil.toSocketAddressString(listenAddress) + " was closed after an error");
+        ChannelFuture closed = bound.channel().closeFuture().addListener(closeListener);
         return () -> {
+            var _ = closed.removeListener(closeListener);
             var _ = bound.channel().close();
         };
     }

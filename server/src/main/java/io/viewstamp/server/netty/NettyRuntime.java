@@ -50,6 +50,7 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
     private final EventLoopGroup replicaGroup;
     private final Executor blockingExecutor;
     private final Network network;
+    private volatile boolean closing;
 
     /** With a null {@code security}, connections have neither TLS nor authentication. */
     public NettyRuntime(
@@ -71,7 +72,22 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
                 acceptorGroup,
                 replicaGroup,
                 createExecutor("resolver", RESOLVER_THREAD_COUNT),
-                security);
+                security,
+                this::exitUnlessClosing);
+        for (EventLoopGroup group : List.of(acceptorGroup, controlGroup, replicaGroup)) {
+            for (EventExecutor loop : group) {
+                var _ = loop.terminationFuture()
+                        .addListener(
+                                ended -> exitUnlessClosing("an event loop has terminated, cause=" + ended.cause()));
+            }
+        }
+    }
+
+    /** After some errors Netty ends a loop or closes a listening socket, and the node would stay alive without it. */
+    private void exitUnlessClosing(String message) {
+        if (!closing) {
+            exitProcess(message);
+        }
     }
 
     /** Returns an executor that {@link #close} ends. With one thread it runs its tasks in order. */
@@ -136,10 +152,15 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
     /** Ends all threads and closes all sockets. Must not be called on one of those threads. */
     @Override
     public void close() {
+        closing = true;
         executors.forEach(ExecutorService::shutdown);
         // A loop that is shutting down rejects the connections that the acceptor has passed to it.
         acceptorGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly(10, TimeUnit.SECONDS);
-        replicaGroup.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly(10, TimeUnit.SECONDS));
+        for (EventExecutor loop : replicaGroup) {
+            if (!loop.isShuttingDown()) {
+                loop.submit(() -> {}).awaitUninterruptibly(10, TimeUnit.SECONDS);
+            }
+        }
         List<Future<?>> terminations = List.of(
                 controlGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS),
                 replicaGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS));
