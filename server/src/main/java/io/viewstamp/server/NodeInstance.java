@@ -83,10 +83,12 @@ public final class NodeInstance {
             Storage storage,
             Supervisor supervisor) {
         this.supervisor = supervisor;
+        MemoryLedger ledger = new MemoryLedger(identity.name(), budget);
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
                 identity.advertisedAddress(),
                 budget.getConnections(),
+                ledger.getPeerQueues(),
                 options.maxPeerQueueBytes(),
                 options.bulkBytesPerSecond());
         transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);
@@ -95,7 +97,7 @@ public final class NodeInstance {
                 identity.name(),
                 options,
                 budget,
-                new MemoryLedger(identity.name(), budget),
+                ledger,
                 observer,
                 transport,
                 storage,

@@ -41,6 +41,7 @@ public final class MemoryLedger {
 
     private final String nodeName;
     private final NodeBudget budget;
+    private final ResourceBudget peerQueues;
     private final Map<Long, ReplicaAccount> accounts = new HashMap<>();
     private final Map<Long, Reservation> reservations = new HashMap<>();
     private final Map<Long, Long> copyBytesById = new HashMap<>();
@@ -59,6 +60,8 @@ public final class MemoryLedger {
     public MemoryLedger(String nodeName, NodeBudget budget) {
         this.nodeName = nodeName;
         this.budget = budget;
+        peerQueues = new ResourceBudget(
+                "peer_queue_bytes", nodeName, Math.ceilDiv(budget.getLimits().bufferBytes(), 4));
         plan = new MemoryPlan(budget.getLimits().heapBytes(), ReplicaUsage.NONE);
         report = createReport();
         announcedReport = report;
@@ -76,6 +79,11 @@ public final class MemoryLedger {
     /** Returns the capacity of any node, including this one. */
     public MemberCapacity getMember(String node) {
         return members.computeIfAbsent(node, _ -> new MemberCapacity());
+    }
+
+    /** Returns the heap for messages that wait for a connection to another node. */
+    public ResourceBudget getPeerQueues() {
+        return peerQueues;
     }
 
     public void setDiskSpace(DiskSpace space) {
@@ -273,7 +281,8 @@ public final class MemoryLedger {
         resources.add(describeResource(DISK, disk.getUsedBytes(), getDiskLimitBytes()));
         resources.add(describeResource("history_bytes", plan.usage().historyBytes(), plan.getHistoryLimitBytes()));
         resources.add(describeResource("log_bytes", plan.usage().logBytes(), plan.getLogLimitBytes()));
-        for (ResourceBudget shared : List.of(budget.getBuffers(), budget.getSendBuffers(), budget.getConnections())) {
+        for (ResourceBudget shared :
+                List.of(budget.getBuffers(), budget.getSendBuffers(), peerQueues, budget.getConnections())) {
             resources.add(describeResource(shared.getResource(), shared.getUsed(), shared.getLimit()));
         }
         return resources;

@@ -62,7 +62,7 @@ final class PeerLink implements ChannelListener {
         Transport.Settings settings = transport.getSettings();
         long bytesPerSecond =
                 purpose == Purpose.STATE_TRANSFER ? settings.bulkBytesPerSecond() : SendQueue.UNLIMITED_RATE;
-        this.queue = new SendQueue(settings.maxQueueBytes(), bytesPerSecond, loop.getNanoTime());
+        this.queue = new SendQueue(settings.maxQueueBytes(), settings.peerQueues(), bytesPerSecond, loop.getNanoTime());
     }
 
     void send(byte[] buffer, int offset, int length) {

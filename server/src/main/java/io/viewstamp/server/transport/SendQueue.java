@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.protocol.ResourceBudget;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -13,13 +14,19 @@ final class SendQueue {
 
     private static final int FRAME_OVERHEAD_BYTES = 32;
 
+    /** A queue below this size ignores the budget, so that a slow peer cannot make others lose messages. */
+    private static final int GUARANTEED_BYTES = 256 * 1024;
+
     private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
     private final int maxQueueBytes;
+    private final ResourceBudget budget;
     private final long bytesPerSecond;
     private long queuedBytes;
     private long nextSendNanos;
 
-    SendQueue(int maxQueueBytes, long bytesPerSecond, long nowNanos) {
+    /** @param budget is shared by all queues of the node */
+    SendQueue(int maxQueueBytes, ResourceBudget budget, long bytesPerSecond, long nowNanos) {
+        this.budget = budget;
         this.maxQueueBytes = maxQueueBytes;
         this.bytesPerSecond = bytesPerSecond;
         this.nextSendNanos = nowNanos;
@@ -36,11 +43,15 @@ final class SendQueue {
 
     /** Copies the frame, or returns false if the queue is full. A frame of any size fits into a queue that is not full. */
     boolean offer(byte[] buffer, int offset, int length) {
-        if (queuedBytes >= maxQueueBytes) {
+        // State transfer, which has the rate limit, already fits its windows into the free memory.
+        boolean exceedsBudget = bytesPerSecond == UNLIMITED_RATE
+                && queuedBytes >= GUARANTEED_BYTES
+                && budget.getUsed() >= budget.getLimit();
+        if (queuedBytes >= maxQueueBytes || exceedsBudget) {
             return false;
         }
         frames.add(Arrays.copyOfRange(buffer, offset, offset + length));
-        queuedBytes += length + FRAME_OVERHEAD_BYTES;
+        addBytes(length + FRAME_OVERHEAD_BYTES);
         return true;
     }
 
@@ -51,7 +62,7 @@ final class SendQueue {
 
     byte[] remove(long nowNanos) {
         byte[] frame = frames.remove();
-        queuedBytes -= frame.length + FRAME_OVERHEAD_BYTES;
+        addBytes(-frame.length - FRAME_OVERHEAD_BYTES);
         if (bytesPerSecond != UNLIMITED_RATE) {
             long creditNanos = Math.min(nowNanos - nextSendNanos, MAX_BURST_NANOS);
             nextSendNanos = nowNanos - creditNanos + TimeUnit.SECONDS.toNanos(frame.length) / bytesPerSecond;
@@ -61,6 +72,11 @@ final class SendQueue {
 
     void clear() {
         frames.clear();
-        queuedBytes = 0;
+        addBytes(-queuedBytes);
+    }
+
+    private void addBytes(long bytes) {
+        queuedBytes += bytes;
+        budget.acquire(bytes);
     }
 }

@@ -45,6 +45,7 @@ public final class Transport {
             String nodeName,
             String advertisedAddress,
             ResourceBudget clientConnections,
+            ResourceBudget peerQueues,
             int maxQueueBytes,
             long bulkBytesPerSecond) {}
 

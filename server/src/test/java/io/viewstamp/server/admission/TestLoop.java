@@ -28,7 +28,7 @@ final class TestLoop implements EventLoop {
                     case "getControlLoop" -> this;
                     default -> null;
                 });
-        loop = new Transport(new Transport.Settings("n1", "n1:1", null, 1, 1), runtime, null, error -> {
+        loop = new Transport(new Transport.Settings("n1", "n1:1", null, null, 1, 1), runtime, null, error -> {
                     throw new AssertionError(error);
                 })
                 .getControlLoop();

@@ -35,7 +35,12 @@ class PeerLinkTest {
                 "n1", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, events::add);
         Transport transport = new Transport(
                 new Transport.Settings(
-                        "n1", "127.0.0.1:1", new ResourceBudget("connections", "n1", 1), 1 << 20, 1 << 20),
+                        "n1",
+                        "127.0.0.1:1",
+                        new ResourceBudget("connections", "n1", 1),
+                        new ResourceBudget("peer_queue_bytes", "n1", 1 << 20),
+                        1 << 20,
+                        1 << 20),
                 runtime,
                 new Recorder(),
                 error -> events.add(error.toString()));

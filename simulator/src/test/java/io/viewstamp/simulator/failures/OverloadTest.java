@@ -1,6 +1,7 @@
 package io.viewstamp.simulator.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.viewstamp.client.Leadership;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.simulator.control.Requests;
