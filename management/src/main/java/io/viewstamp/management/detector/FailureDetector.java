@@ -9,11 +9,13 @@ import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.management.wire.Heartbeat;
+import io.viewstamp.timing.DecayingPeak;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,11 @@ public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final long SYNC_STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final long LOOP_STALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    private static final long DELAY_HALF_LIFE_NANOS = SECONDS.toNanos(30);
+
+    /** A longer delay was an outage. Learning from it would slow the detection of the next outage. */
+    private static final long MAX_DELAY_SAMPLE_NANOS = SECONDS.toNanos(1);
+
     private static final int TICKS_PER_FAILURE_TIMEOUT = 4;
     private static final int POLLS_PER_TICK = 4;
     private static final int MIN_STALL_POLLS = 2;
@@ -40,7 +47,7 @@ public final class FailureDetector {
 
     private final class Peer {
         final String name;
-        final DelayEstimate delay = new DelayEstimate();
+        final DecayingPeak delay = new DecayingPeak(DELAY_HALF_LIFE_NANOS);
         final TrafficProbe probe = new TrafficProbe(minStallNanos, host.getNanoTime());
         boolean respondsToProbes;
         boolean watched;
@@ -58,6 +65,9 @@ public final class FailureDetector {
         /** The interval that the last heartbeat asked for, or 0. */
         long requestedNanos;
 
+        /** The result of the peer's {@link #computeTypicalDelay}; negative if it reports none. */
+        long reportedDelayNanos = -1;
+
         long nextSendTick;
         long sentCapacityVersion;
 
@@ -74,7 +84,8 @@ public final class FailureDetector {
     private final long minStallNanos;
     private final long slowTimeoutNanos;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
-    private final DelayEstimate ownDelay = new DelayEstimate();
+    private final DecayingPeak ownDelay = new DecayingPeak(DELAY_HALF_LIFE_NANOS);
+    private long typicalDelayNanos;
     private long tickCount;
     private long nextTickNanos;
     private long nextPollNanos;
@@ -170,16 +181,17 @@ public final class FailureDetector {
         long nowNanos = host.getNanoTime();
         Peer peer = peers.computeIfAbsent(sender, Peer::new);
         if (peer.promisedNanos == tickNanos) {
-            peer.delay.addSample(nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
+            addDelaySample(peer.delay, nowNanos - peer.lastHeartbeatNanos - peer.promisedNanos, nowNanos);
         }
         peer.respondsToProbes = heartbeat.getCause() != Heartbeat.Cause.CAUSE_UNSPECIFIED;
         // While the poll was overdue, this node was stalled, and not necessarily the peer.
         peer.probe.cancel(nowNanos - Math.max(0, nowNanos - nextPollNanos));
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE_RESPONSE) {
-            peer.delay.addSample(peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
+            addDelaySample(peer.delay, peer.probe.recordResponse(heartbeat.getProbeNanos(), nowNanos), nowNanos);
         }
         long previousRequestNanos = getRequestedNanos(peer, nowNanos);
         peer.lastHeartbeatNanos = nowNanos;
+        peer.reportedDelayNanos = heartbeat.hasTypicalDelayMillis() ? toNanos(heartbeat.getTypicalDelayMillis()) : -1;
         peer.promisedNanos = toNanos(heartbeat.getIntervalMillis());
         peer.requestedNanos = toNanos(heartbeat.getRequestedIntervalMillis());
         peer.deadlineNanos = nowNanos + computeTimeout(peer, peer.promisedNanos, nowNanos);
@@ -221,6 +233,7 @@ public final class FailureDetector {
         compensateOwnDelay(nowNanos - dueNanos, nowNanos);
         if (nowNanos - nextTickNanos >= 0) {
             tickCount++;
+            typicalDelayNanos = computeTypicalDelay(null, nowNanos);
             nextTickNanos = nowNanos + tickNanos;
             peers.values().removeIf(peer -> !peer.watched && getRequestedNanos(peer, nowNanos) == 0);
             for (Peer peer : peers.values()) {
@@ -274,22 +287,40 @@ public final class FailureDetector {
 
     /**
      * A stall is tolerated while other nodes have such delays too, because a view change would then gain nothing. The
-     * suspect's own delays do not count, or a primary that is starved would raise its own timeout.
+     * suspect's own delays do not count, or a primary that is starved would raise its own timeout. Neither do delays that
+     * three quarters of the peers do not see, such as those of this node's start.
      */
     private long computeToleratedStall(Peer suspect, long nowNanos) {
+        long[] reportsNanos = peers.values().stream()
+                .filter(peer -> !peer.equals(suspect) && !peer.failed && peer.reportedDelayNanos >= 0)
+                .mapToLong(peer -> peer.reportedDelayNanos)
+                .sorted()
+                .toArray();
+        long limitNanos = reportsNanos.length == 0 ? Long.MAX_VALUE : reportsNanos[3 * reportsNanos.length / 4];
+
+        return STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos);
+    }
+
+    /** Returns the recent peak delay of this node, or that of its median peer if it is larger. */
+    private long computeTypicalDelay(@Nullable Peer excluded, long nowNanos) {
         long[] peaksNanos = peers.values().stream()
-                .filter(peer -> !peer.equals(suspect) && peer.watchedFast)
+                .filter(peer -> !peer.equals(excluded) && peer.watchedFast)
                 .mapToLong(peer -> peer.delay.getPeakNanos(nowNanos))
                 .sorted()
                 .toArray();
-        long typicalNanos = Math.max(
+        return Math.max(
                 ownDelay.getPeakNanos(nowNanos), peaksNanos.length == 0 ? 0 : peaksNanos[peaksNanos.length / 2]);
-        return STALL_TO_DELAY_RATIO * typicalNanos;
+    }
+
+    private static void addDelaySample(DecayingPeak peak, long delayNanos, long nowNanos) {
+        if (delayNanos <= MAX_DELAY_SAMPLE_NANOS) {
+            peak.addSample(delayNanos, nowNanos);
+        }
     }
 
     /** Heartbeats may wait unread while this node does not run, so that time never counts against a peer. */
     private void compensateOwnDelay(long delayNanos, long nowNanos) {
-        ownDelay.addSample(delayNanos, nowNanos);
+        addDelaySample(ownDelay, delayNanos, nowNanos);
         if (delayNanos < tickNanos / 10) {
             return;
         }
@@ -332,6 +363,7 @@ public final class FailureDetector {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setCause(cause)
                 .setProbeNanos(probeNanos)
+                .setTypicalDelayMillis(toMillis(typicalDelayNanos))
                 .setIntervalMillis(toMillis(intervalTicks * tickNanos))
                 .setRequestedIntervalMillis(peer.watched ? toMillis(ownRequestTicks * tickNanos) : 0)
                 .setSyncStallMillis(toMillis(host.getSyncStallNanos()))

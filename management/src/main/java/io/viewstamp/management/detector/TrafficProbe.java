@@ -12,9 +12,12 @@ import io.viewstamp.timing.BaseRoundTrip;
 final class TrafficProbe {
     private static final int ROUND_TRIP_GROWTH_MILLIS_PER_SECOND = 1;
 
+    /** A gap after fewer consecutive polls with traffic is usual on a lightly used link. */
+    private static final int MIN_BUSY_POLL_COUNT = 3;
+
     private final long minStallNanos;
     private final BaseRoundTrip roundTrip = new BaseRoundTrip(ROUND_TRIP_GROWTH_MILLIS_PER_SECOND);
-    private boolean hadTraffic;
+    private long busyPollCount;
     private boolean pending;
     private boolean probedBefore;
     private long startNanos;
@@ -32,9 +35,10 @@ final class TrafficProbe {
     /** Returns true if a probe is to be sent now. */
     boolean onPoll(Traffic traffic, long nowNanos) {
         boolean silent = traffic == Traffic.AWAITED
-                || (traffic == Traffic.NONE && (hadTraffic || getEarlierStallNanos(nowNanos) > 0));
-        hadTraffic = traffic == Traffic.RECEIVED;
-        if (hadTraffic) {
+                || (traffic == Traffic.NONE
+                        && (busyPollCount >= MIN_BUSY_POLL_COUNT || getEarlierStallNanos(nowNanos) > 0));
+        busyPollCount = traffic == Traffic.RECEIVED ? busyPollCount + 1 : 0;
+        if (busyPollCount > 0) {
             cancel(nowNanos);
         }
         if (pending || !(silent || (!roundTrip.hasSample() && !probedBefore))) {

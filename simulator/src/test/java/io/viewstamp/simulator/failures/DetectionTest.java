@@ -87,4 +87,18 @@ class DetectionTest extends ScriptedFailureTest {
 
         assertThat(countViewChanges()).isEqualTo(initialCount);
     }
+
+    @Test
+    void earlierPauseOfOneBackupDoesNotDelayTheViewChange() {
+        startCluster();
+        writeFor(2_000);
+        cluster.getNode(backups.getFirst()).pause(300);
+        writeFor(2_000);
+        int initialCount = countViewChanges();
+
+        cluster.getNode(primary).pause(10_000);
+        writeFor(250);
+
+        assertThat(countViewChanges()).isGreaterThan(initialCount);
+    }
 }

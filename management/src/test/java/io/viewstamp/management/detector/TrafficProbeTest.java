@@ -1,0 +1,25 @@
+package io.viewstamp.management.detector;
+
+import static io.viewstamp.management.Traffic.AWAITED;
+import static io.viewstamp.management.Traffic.NONE;
+import static io.viewstamp.management.Traffic.RECEIVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.management.Traffic;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TrafficProbeTest {
+    private static long countProbes(Traffic... polls) {
+        TrafficProbe probe = new TrafficProbe(50, 0);
+        probe.recordResponse(0, 0);
+        return Stream.of(polls).filter(traffic -> probe.onPoll(traffic, 0)).count();
+    }
+
+    @Test
+    void probesOnlyABusyLinkOrForAnAwaitedMessage() {
+        assertThat(countProbes(RECEIVED, NONE, RECEIVED, RECEIVED, NONE)).isZero();
+        assertThat(countProbes(RECEIVED, RECEIVED, RECEIVED, NONE, NONE)).isOne();
+        assertThat(countProbes(NONE, AWAITED)).isOne();
+    }
+}
