@@ -2,26 +2,38 @@ package io.viewstamp.client.netty;
 
 import io.netty.channel.EventLoop;
 import io.viewstamp.client.spi.ClientLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * The timers of all clients on one event loop, on a {@link BootClock}. Netty's timers stop while the host is
  * suspended, so one periodic check reschedules them after a suspension. Confined to the loop.
+ *
+ * <p>Most short timers are timeouts of requests, and are cancelled. They wait in a slot that shares one of Netty's timers, and
+ * get their own only shortly before they are due. See journal/client-policy.md.
  */
 final class LoopTimers {
     private static final long CHECK_INTERVAL_MILLIS = 100;
+    private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final int SLOT_COUNT = 256;
     private static final ThreadLocal<@Nullable LoopTimers> OF_THREAD = new ThreadLocal<>();
 
     private final EventLoop eventLoop;
     private final BootClock clock;
     private final Set<PendingTimer> timers = new LinkedHashSet<>();
+    private final @Nullable Slot[] slots = new Slot[SLOT_COUNT];
+    private int usedSlotCount;
     private @Nullable Future<?> nextCheck;
     private long suspendedNanos;
+
+    private record Slot(long number, List<PendingTimer> timers) {}
 
     private LoopTimers(EventLoop eventLoop, BootClock clock) {
         this.eventLoop = eventLoop;
@@ -39,14 +51,41 @@ final class LoopTimers {
     }
 
     ClientLoop.Timer scheduleTask(Runnable task, long delayNanos) {
-        PendingTimer timer = new PendingTimer(task, delayNanos);
-        timers.add(timer);
+        long nowNanos = clock.getNanos();
+        PendingTimer timer = new PendingTimer(task, nowNanos + delayNanos);
+        if (delayNanos < 2 * SLOT_NANOS || delayNanos >= SLOT_COUNT * SLOT_NANOS || !tryAddToSlot(timer, nowNanos)) {
+            timer.scheduleTask(nowNanos);
+        }
         scheduleCheck();
         return timer;
     }
 
+    private boolean tryAddToSlot(PendingTimer timer, long nowNanos) {
+        long number = Math.floorDiv(timer.dueNanos, SLOT_NANOS);
+        int index = Math.floorMod(number, SLOT_COUNT);
+        Slot slot = slots[index];
+        if (slot == null) {
+            slot = new Slot(number, new ArrayList<>());
+            slots[index] = slot;
+            usedSlotCount++;
+            Future<?> unused =
+                    eventLoop.schedule(() -> drainSlot(index), number * SLOT_NANOS - nowNanos, TimeUnit.NANOSECONDS);
+        }
+        return slot.number() == number && slot.timers().add(timer);
+    }
+
+    private void drainSlot(int index) {
+        Slot slot = slots[index];
+        if (slot != null) {
+            slots[index] = null;
+            usedSlotCount--;
+            long nowNanos = clock.getNanos();
+            slot.timers().forEach(timer -> timer.scheduleTask(nowNanos));
+        }
+    }
+
     private void scheduleCheck() {
-        if (nextCheck == null && !timers.isEmpty()) {
+        if (nextCheck == null && (usedSlotCount > 0 || !timers.isEmpty())) {
             nextCheck = eventLoop.schedule(this::checkSuspension, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
@@ -56,7 +95,8 @@ final class LoopTimers {
         long currentSuspendedNanos = clock.getSuspendedNanos();
         if (currentSuspendedNanos != suspendedNanos) {
             suspendedNanos = currentSuspendedNanos;
-            timers.forEach(PendingTimer::rescheduleTask);
+            List.copyOf(timers).forEach(timer -> timer.scheduleTask(clock.getNanos()));
+            IntStream.range(0, SLOT_COUNT).forEach(this::drainSlot);
         }
         scheduleCheck();
     }
@@ -64,23 +104,33 @@ final class LoopTimers {
     private final class PendingTimer implements ClientLoop.Timer, Runnable {
         private final Runnable task;
         private final long dueNanos;
-        private Future<?> future;
+        private boolean cancelled;
 
-        PendingTimer(Runnable task, long delayNanos) {
+        /** Null while the timer is in a slot. */
+        private @Nullable Future<?> future;
+
+        PendingTimer(Runnable task, long dueNanos) {
             this.task = task;
-            this.dueNanos = clock.getNanos() + delayNanos;
-            this.future = eventLoop.schedule(this, delayNanos, TimeUnit.NANOSECONDS);
+            this.dueNanos = dueNanos;
         }
 
-        void rescheduleTask() {
-            future.cancel(false);
-            future = eventLoop.schedule(this, Math.max(0, dueNanos - clock.getNanos()), TimeUnit.NANOSECONDS);
+        void scheduleTask(long nowNanos) {
+            if (future != null) {
+                future.cancel(false);
+            }
+            if (!cancelled) {
+                timers.add(this);
+                future = eventLoop.schedule(this, Math.max(0, dueNanos - nowNanos), TimeUnit.NANOSECONDS);
+            }
         }
 
         @Override
         public void cancel() {
-            timers.remove(this);
-            future.cancel(false);
+            cancelled = true;
+            if (future != null) {
+                timers.remove(this);
+                future.cancel(false);
+            }
         }
 
         @Override
