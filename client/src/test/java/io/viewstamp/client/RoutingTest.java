@@ -367,4 +367,13 @@ class RoutingTest extends ScriptedTest {
                 .hasMessageContaining("'localhost' is not HOST:PORT");
         assertThatThrownBy(() -> namespace.withTimeout(Duration.ZERO)).hasMessageContaining("timeout=PT0S");
     }
+
+    @Test
+    void answeredPingIsNotRepeatedWithinAShortViewChange() {
+        readFrom(a);
+        CompletableFuture<?> read = namespace.getAsync("key");
+        loop.advanceMillis(250);
+        assertThat(a.pingCount).isOne();
+        assertThat(read).isNotDone();
+    }
 }

@@ -5,6 +5,7 @@ import static io.viewstamp.client.ScriptedCluster.getValue;
 import static io.viewstamp.protocol.Request.BodyCase.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.FailureCode;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -100,5 +101,45 @@ class StandbyConnectionTest extends ScriptedTest {
         a.kill();
         readEverySecond(namespace, b, 20);
         assertThat(a.connectCount - connectCount).isBetween(4, 12);
+    }
+
+    @Test
+    void slowStandbyCausesNoHandshakeInTheFirstSecondOfAFailover() {
+        readEverySecond(namespace, a, 26);
+        int connectCount = c.connectCount;
+        a.kill();
+        b.silent = true;
+        CompletableFuture<?> read = namespace.getAsync("key");
+
+        loop.advanceMillis(990);
+        assertThat(c.connectCount).isEqualTo(connectCount);
+        loop.advanceMillis(20);
+        c.take(RANGE).respond(createRange(1, false));
+        getValue(read);
+    }
+
+    @Test
+    void slowPrimaryCausesNoHandshakeJustAfterTheLossOfTheStandby() {
+        readEverySecond(namespace, a, 26);
+        int connectCount = c.connectCount;
+        b.kill();
+        a.pause();
+        CompletableFuture<?> read = namespace.getAsync("key");
+        loop.advanceMillis(400);
+        a.resume();
+        a.take(RANGE).respond(createRange(1, false));
+        getValue(read);
+        assertThat(c.connectCount).isEqualTo(connectCount);
+    }
+
+    @Test
+    void refusingMemberIsAskedAgainWhileTheStandbyIsSilent() {
+        readEverySecond(namespace, a, 26);
+        b.silent = true;
+        CompletableFuture<?> read = namespace.getAsync("key");
+        a.take(RANGE).reject(FailureCode.UNAVAILABLE);
+        loop.advanceMillis(100);
+        a.take(RANGE).respond(createRange(1, false));
+        getValue(read);
     }
 }

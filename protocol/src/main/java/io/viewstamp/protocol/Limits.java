@@ -30,5 +30,8 @@ public final class Limits {
 
     public static final long DEFAULT_QUOTA_BYTES = 256L * 1024 * 1024;
 
+    /** From the time at which a node accepts a connection to its valid {@code Hello}. */
+    public static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
+
     private Limits() {}
 }

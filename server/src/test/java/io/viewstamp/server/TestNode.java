@@ -27,7 +27,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A node with real sockets and files, small thresholds and injectable faults. Each restart is like a reboot. */
 final class TestNode implements NodeObserver {
     private static final NodeOptions OPTIONS = new NodeOptions(
-            NamespaceOptions.DEFAULT, 64 * 1024, 1, 100_000_000, 4 << 20, 1024, 500, 1L << 30, FeatureLevel.CURRENT);
+            NamespaceOptions.DEFAULT,
+            64 * 1024,
+            1,
+            100_000_000,
+            4 << 20,
+            1024,
+            500,
+            1L << 30,
+            512,
+            FeatureLevel.CURRENT);
 
     final String name;
     final int port;

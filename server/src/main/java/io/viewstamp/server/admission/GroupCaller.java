@@ -108,6 +108,13 @@ public final class GroupCaller implements Caller {
         return List.copyOf(openRequests.values());
     }
 
+    /** Returns true for a spread client that has its streams here, and so needs no notice before its next response. */
+    boolean staysAfterViewChange() {
+        return streamCount > 0
+                && sentRouteNotice != null
+                && sentRouteNotice.getRouteChange().getSpreadClients();
+    }
+
     /** Returns true if the client had not been sent the group's latest view. */
     @SuppressWarnings("ReferenceEquality")
     boolean sendRouteIfChanged() {

@@ -20,7 +20,8 @@ public final class RouteNotifier {
     public void sendNextNotices() {
         int noticeCount = 0;
         while (noticeCount < MAX_NOTICES_PER_TICK && !callers.isEmpty()) {
-            noticeCount += callers.removeFirst().sendRouteIfChanged() ? 1 : 0;
+            GroupCaller caller = callers.removeFirst();
+            noticeCount += !caller.staysAfterViewChange() && caller.sendRouteIfChanged() ? 1 : 0;
         }
     }
 }

@@ -14,6 +14,7 @@ import io.viewstamp.statemachine.NamespaceOptions;
  *     connections with few requests are admitted, and renewals.
  * @param maxParkMillis how long a request waits for a local replica that is between primaries
  * @param historyBudgetBytes the history of all busy groups of the node; each keeps its minimum in any case
+ * @param spreadConnectionCount the connections to one replica from which it asks its clients to spread over all members
  * @param featureLevel the level that the node gossips; a lower one than {@link FeatureLevel#CURRENT} simulates an earlier release
  */
 public record NodeOptions(
@@ -25,6 +26,7 @@ public record NodeOptions(
         int maxOpenRequests,
         long maxParkMillis,
         long historyBudgetBytes,
+        int spreadConnectionCount,
         int featureLevel) {
 
     public static final NodeOptions DEFAULT = new NodeOptions(
@@ -36,6 +38,7 @@ public record NodeOptions(
             16_384,
             500,
             Runtime.getRuntime().maxMemory() / 12,
+            512,
             FeatureLevel.CURRENT);
 
     public NodeOptions {
@@ -45,6 +48,7 @@ public record NodeOptions(
         requirePositive("maxPeerQueueBytes", maxPeerQueueBytes);
         requirePositive("maxOpenRequests", maxOpenRequests);
         requirePositive("maxParkMillis", maxParkMillis);
+        requirePositive("spreadConnectionCount", spreadConnectionCount);
         requirePositive("historyBudgetBytes", historyBudgetBytes);
     }
 
@@ -58,7 +62,22 @@ public record NodeOptions(
                 maxOpenRequests,
                 maxParkMillis,
                 historyBudgetBytes,
+                spreadConnectionCount,
                 level);
+    }
+
+    public NodeOptions withSpreadConnectionCount(int count) {
+        return new NodeOptions(
+                namespace,
+                minCheckpointLogBytes,
+                maxConcurrentCheckpoints,
+                bulkBytesPerSecond,
+                maxPeerQueueBytes,
+                maxOpenRequests,
+                maxParkMillis,
+                historyBudgetBytes,
+                count,
+                featureLevel);
     }
 
     private static void requirePositive(String name, long value) {

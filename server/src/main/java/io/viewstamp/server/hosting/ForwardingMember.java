@@ -1,22 +1,49 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.server.admission.Failures;
 import io.viewstamp.server.admission.RequestSource;
+import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.codec.ClientResponse;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /** The requests that one backup forwards. They come from clients, so they never have a node's rights. */
 final class ForwardingMember extends RequestSource {
     private final HostedGroup group;
     private final String node;
+    private final ResourceBudget buffers;
+    private final Long2LongOpenHashMap bytesByRequestId = new Long2LongOpenHashMap(0);
 
-    ForwardingMember(HostedGroup group, String node) {
+    ForwardingMember(HostedGroup group, String node, ResourceBudget buffers) {
+        this.buffers = buffers;
         this.group = group;
         this.node = node;
     }
 
+    /** Charges a large request to the buffer budget until its response. Returns false after it has sent a refusal. */
+    boolean tryChargeRequest(Request request) {
+        int requestBytes = request.getSerializedSize();
+        if (requestBytes <= Connection.INITIAL_MAX_FRAME_BYTES) {
+            return true;
+        }
+        if (request.hasRenewSessions()) {
+            buffers.acquire(requestBytes);
+        } else if (!buffers.tryAcquire(requestBytes)) {
+            send(Failures.createOverloaded(request.getId(), buffers.describeRefusal()));
+            return false;
+        }
+        bytesByRequestId.addTo(request.getId(), requestBytes);
+        return true;
+    }
+
     @Override
     public void send(ClientResponse response) {
+        if (!bytesByRequestId.isEmpty()) {
+            buffers.release(bytesByRequestId.remove(response.getId()));
+        }
         group.sendServingMessage(node, ServingMessage.newBuilder().setResponse(response.toMessage()));
     }
 

@@ -4,6 +4,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
@@ -107,18 +108,28 @@ final class GroupRequests implements CallerListener {
 
     void onServingMessage(String sender, ServingMessage message) {
         switch (message.getBodyCase()) {
-            case FORWARDED_REQUEST ->
-                replicaLoop.onRequest(
-                        ClientRequest.fromMessage(message.getForwardedRequest()),
-                        RequestLimit.getWeight(message.getSerializedSize()),
-                        replicaLoop.estimateArrivalNanos(),
-                        forwardingMembers.computeIfAbsent(sender, node -> new ForwardingMember(group, node)));
+            case FORWARDED_REQUEST -> onForwardedRequest(sender, message.getForwardedRequest());
+            case RESPONSES_LOST -> forwarder.abandonRequests();
             case RESPONSE -> forwarder.onResponse(message.getResponse());
             case PINNED_REVISION ->
                 group.callLoadedService(service -> service.getHistoryPins()
                         .setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
             case BODY_NOT_SET -> {}
+        }
+    }
+
+    private void onForwardedRequest(String sender, Request request) {
+        ForwardingMember member = forwardingMembers.computeIfAbsent(
+                sender,
+                node -> new ForwardingMember(
+                        group, node, replicaLoop.getContext().budget().getBuffers()));
+        if (member.tryChargeRequest(request)) {
+            replicaLoop.onRequest(
+                    ClientRequest.fromMessage(request),
+                    RequestLimit.getWeight(request.getSerializedSize()),
+                    replicaLoop.estimateArrivalNanos(),
+                    member);
         }
     }
 
@@ -198,18 +209,33 @@ final class GroupRequests implements CallerListener {
     void onStatusChanged(ReplicaReport report) {
         forwarder.abandonRequests();
         if (report.status() == ReplicaStatus.NORMAL) {
-            Response notice =
-                    Response.newBuilder().setRouteChange(group.getRoute()).build();
-            if (!Objects.equals(notice, routeNotice)) {
-                routeNotice = notice;
-                replicaLoop.getRouteNotifier().addCallers(callers);
-            }
+            publishRoute(group.getRoute());
         }
     }
 
-    /** Messages to and from the primary may have been lost. */
-    void onPrimaryReconnected() {
-        forwarder.abandonRequests();
+    private void publishRoute(Route route) {
+        Response notice = Response.newBuilder()
+                .setRouteChange(route.toBuilder().setSpreadClients(shouldSpreadClients()))
+                .build();
+        if (!Objects.equals(notice, routeNotice)) {
+            routeNotice = notice;
+            replicaLoop.getRouteNotifier().addCallers(callers);
+        }
+    }
+
+    /** A backup of the first release redirects its clients. */
+    private boolean shouldSpreadClients() {
+        return callers.size() >= replicaLoop.getContext().options().spreadConnectionCount()
+                && group.getState().getFeatureLevel() > FeatureLevel.INITIAL;
+    }
+
+    /** Messages to {@code node} may have been lost. */
+    void onPeerReconnected(String node, String primary) {
+        if (node.equals(primary)) {
+            forwarder.abandonRequests();
+        } else if (primary.equals(group.getNodeName()) && forwardingMembers.containsKey(node)) {
+            group.sendServingMessage(node, ServingMessage.newBuilder().setResponsesLost(true));
+        }
     }
 
     void tick() {
@@ -218,6 +244,9 @@ final class GroupRequests implements CallerListener {
         }
         if (callers.isEmpty() || group.getState().getFeatureLevel() == FeatureLevel.INITIAL) {
             return;
+        }
+        if (routeNotice != null && !routeNotice.getRouteChange().getSpreadClients() && shouldSpreadClients()) {
+            publishRoute(routeNotice.getRouteChange());
         }
         reports.sendPin(
                 group.getState().getService().getHistoryPins().getOldestLocalRevision(),

@@ -315,8 +315,8 @@ final class HostedGroup implements ReplicaHost {
                         || report.configuration().members().contains(node)
                         || report.configuration().previousMembers().contains(node))) {
             callReplica(running -> running.onPeerConnected(node));
-            if (report != null && report.primary().equals(node)) {
-                requests.onPrimaryReconnected();
+            if (report != null) {
+                requests.onPeerReconnected(node, report.primary());
             }
         }
     }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Checks the first frame of an accepted connection, and passes the connection to its loop and protocol. */
 final class InboundHandshake implements ChannelListener {
     private static final Logger LOG = LoggerFactory.getLogger(InboundHandshake.class);
-    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(Limits.HANDSHAKE_TIMEOUT_SECONDS);
 
     /** Per node. At this count the oldest is closed, so that silent connections cannot keep peers out. */
     private static final int MAX_PENDING_COUNT = 2048;

@@ -67,6 +67,7 @@ public final class Cluster {
                 drawPercent(random, 20) ? 32 : 1024,
                 NodeOptions.DEFAULT.maxParkMillis(),
                 2 * namespace.maxHistoryBytes(),
+                drawPercent(random, 50) ? 2 : NodeOptions.DEFAULT.spreadConnectionCount(),
                 FeatureLevel.CURRENT);
     }
 

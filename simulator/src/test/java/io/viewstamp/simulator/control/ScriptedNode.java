@@ -119,6 +119,10 @@ public final class ScriptedNode {
         return overloadedCount;
     }
 
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
     public void pause(long durationMillis) {
         process.pause(durationMillis * Scheduler.MILLISECOND);
     }

@@ -15,10 +15,13 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.simulator.runtime.SimulatedProcess;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -275,5 +278,42 @@ class AnyMemberTest extends ScriptedFailureTest {
         cluster.runForMillis(100);
         assertThat(eventRevisions).containsExactly(revision);
         assertThat(client.await(mixed.getInfoAsync()).getFeatureLevel()).isEqualTo(FeatureLevel.INITIAL);
+    }
+
+    @Test
+    void forwardedWriteIsRepeatedSoonAfterThePrimaryHasLostItsResponse() {
+        startCluster();
+        ScriptedClient remote = connectToBackup();
+        long revision = remote.put("key", "old");
+        SimulatedProcess primaryProcess = cluster.getNode(primary).getProcess();
+        primaryProcess.stallConnections(List.of(backups.getFirst()), 100, 300 * Scheduler.MILLISECOND);
+        CompletableFuture<Long> write = remote.namespace.putAsync("key", "new");
+        cluster.runForMillis(200);
+        long startMillis = cluster.getNowMillis();
+
+        primaryProcess.resetConnectionsTo(backups.getFirst());
+
+        assertThat(remote.await(write)).isEqualTo(revision + 1);
+        assertThat(cluster.getNowMillis() - startMillis).isLessThan(1_500);
+    }
+
+    @Test
+    void clientsSpreadFromTheConfiguredConnectionCount() {
+        startCluster(NodeOptions.DEFAULT.withSpreadConnectionCount(12));
+        List<ScriptedClient> readers = new ArrayList<>();
+        for (int readerCount : new int[] {6, 12}) {
+            while (readers.size() < readerCount) {
+                readers.add(new ScriptedClient(cluster, "reader" + readers.size()));
+            }
+            for (int second = 0; second < 20; second++) {
+                readers.forEach(reader -> reader.getValue("key"));
+                cluster.runForMillis(1_000);
+            }
+
+            assertThat(backups.stream()
+                            .anyMatch(
+                                    node -> cluster.getNode(node).countEvents(ProtocolEvent.BACKUP_STARTED_READS) > 0))
+                    .isEqualTo(readerCount == 12);
+        }
     }
 }

@@ -116,4 +116,19 @@ class BufferBudgetTest extends ScriptedFailureTest {
         client.put("large", VALUE.repeat(2));
         assertThat(budget.getBuffers().getUsed()).isZero();
     }
+
+    @Test
+    void forwardedRequestIsChargedToThePrimary() {
+        ScriptedClient remote = new ScriptedClient(cluster, "remote");
+        remote.disconnectFrom(List.of(primary), 600_000);
+        budget.getBuffers().acquire(BUDGET_BYTES);
+
+        remote.put("small", "value");
+        assertThatThrownBy(() -> remote.await(
+                        remote.namespace.withTimeout(Duration.ofSeconds(2)).putAsync("large", VALUE)))
+                .hasCauseInstanceOf(ViewstampException.class);
+        budget.getBuffers().release(BUDGET_BYTES);
+        remote.put("large", VALUE);
+        assertThat(budget.getBuffers().getUsed()).isZero();
+    }
 }

@@ -63,6 +63,7 @@ abstract class ScriptedFailureTest {
                 maxOpenRequests,
                 defaults.maxParkMillis(),
                 1L << 30,
+                defaults.spreadConnectionCount(),
                 FeatureLevel.CURRENT);
     }
 }

@@ -46,6 +46,10 @@ public final class NamespaceChannel {
     private @Nullable Object owner;
 
     private @Nullable Failure overloadFailure;
+
+    /** The member that is known to have all established streams. */
+    private @Nullable Member streamMember;
+
     private boolean addedToCore;
     private boolean usedSinceSweep;
     private boolean registering;
@@ -157,13 +161,9 @@ public final class NamespaceChannel {
         routes.offerRoute(route, sender);
     }
 
-    /** Reopening a stream costs more than a call, so streams stay with a suspected primary until that is confirmed. */
     void onMembersChanged() {
         Predicate<Member> removed = member -> !selector.getMembers().contains(member);
-        calls.retryCalls(
-                removed,
-                removed.or(member -> member.connection.isUnresponsive()
-                        || (member.connection.isSuspected() && member != selector.getPrimary())));
+        calls.retryCalls(removed, removed.or(selector::mustMoveStreams));
         sendCalls();
     }
 
@@ -249,7 +249,7 @@ public final class NamespaceChannel {
         request.setGroupId(getGroupId()).setTimeoutMillis((int) Math.min(timeoutMillis, Integer.MAX_VALUE));
         runtime.getMonitor().incrementCount(ClientCounter.ATTEMPTS);
         Attempt attempt = new Attempt(call, member, routes.getViewCount());
-        if (member == selector.getPrimary()) {
+        if (selector.isPreferred(member)) {
             member.connection.retain();
         }
         member.connection.sendRequest(request, attempt, nowNanos);
@@ -298,6 +298,7 @@ public final class NamespaceChannel {
                 calls.removeCall(call);
             }
             recordServing(attempt.member, nowNanos);
+            moveStreamsToPreferred(attempt.member);
             call.completion.onSuccess(response);
         }
         shedLateCalls(call.kind, attempt.member, nowNanos);
@@ -311,6 +312,16 @@ public final class NamespaceChannel {
             calls.failCalls(
                     queue.listLateCalls(member.connection.getRoundTrips().getMeanNanos(), nowNanos),
                     getOverloadFailure());
+        }
+    }
+
+    /** Without this, the streams of spread clients would stay on the primary, where they were opened. */
+    private void moveStreamsToPreferred(Member serving) {
+        if (!selector.isPreferred(serving) || !selector.isSpreading()) {
+            streamMember = null;
+        } else if (serving != streamMember) {
+            streamMember = serving;
+            calls.retryCalls(member -> false, member -> member != serving);
         }
     }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.core.flow.RoundTripEstimator;
 import io.viewstamp.client.core.flow.SendScheduler;
+import io.viewstamp.client.core.runtime.Alarm;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
@@ -48,10 +49,18 @@ public final class NodeConnection {
     private static final ExponentialBackoff FAILURE_TIMEOUT_NANOS =
             new ExponentialBackoff(3 * SECOND_NANOS, 12 * SECOND_NANOS);
 
-    /** For a connection that the host has accepted. A new one would join the end of the same backlog. */
-    private static final long HANDSHAKE_TIMEOUT_NANOS = 15 * SECOND_NANOS;
+    /**
+     * For a connection that the host has accepted; a new one would join the end of the same backlog. The node's own timeout
+     * starts only after that backlog, and normally ends the handshake.
+     */
+    private static final long HANDSHAKE_TIMEOUT_NANOS = (Limits.HANDSHAKE_TIMEOUT_SECONDS + 5) * SECOND_NANOS;
 
     private static final long MAX_PING_DELAY_NANOS = 2 * SECOND_NANOS;
+
+    /** A node that has answered a ping waits for its disk or a view change, and the pings of all its clients would slow that. */
+    private static final ExponentialBackoff PING_REPEAT_NANOS =
+            new ExponentialBackoff(250 * MILLISECOND_NANOS, MAX_PING_DELAY_NANOS);
+
     private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND_NANOS;
     private static final ExponentialBackoff RECONNECT_DELAY_NANOS =
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
@@ -62,6 +71,10 @@ public final class NodeConnection {
     private final RequestTable requests = new RequestTable();
     private final RoundTripEstimator roundTrips = new RoundTripEstimator();
     private final SendScheduler scheduler;
+
+    /** Separate from the client's timer, so that a prompt response can cancel it. See journal/client-policy.md. */
+    private final Alarm responseAlarm;
+
     private Transport.@Nullable Connection connection;
 
     /** Distinguishes the current connection's events from those of closed ones. */
@@ -80,6 +93,10 @@ public final class NodeConnection {
     private int failureCount;
     private long reconnectNanos;
     private long keepOpenUntilNanos;
+
+    /** True if requests are so far apart that {@link #responseAlarm} would fire once for each. */
+    private boolean sparse;
+
     private int timeoutCount;
     private long lastFrameNanos;
 
@@ -98,6 +115,7 @@ public final class NodeConnection {
         this.pool = pool;
         this.runtime = runtime;
         this.address = address;
+        this.responseAlarm = new Alarm(runtime, () -> runtime.wakeAt(0));
         this.scheduler = new SendScheduler(runtime);
     }
 
@@ -115,6 +133,10 @@ public final class NodeConnection {
 
     public int getFeatureLevel() {
         return featureLevel;
+    }
+
+    public boolean hasOpenRequests() {
+        return requests.size() > 0;
     }
 
     public boolean isReady() {
@@ -159,6 +181,11 @@ public final class NodeConnection {
         retained = true;
     }
 
+    /** Lets the connection close when it is idle, unless it is retained again. */
+    public void release() {
+        retained = false;
+    }
+
     /** Returns true if requests can be sent. Otherwise connects, and the core later announces the result. */
     public boolean ensureConnected(long nowNanos) {
         if (isInactive()) {
@@ -178,13 +205,14 @@ public final class NodeConnection {
             return;
         }
         if (!scheduler.hasRequestsInFlight()) {
+            sparse = nowNanos - waitingSinceNanos > RoundTripEstimator.MIN_TIMEOUT_NANOS;
             waitingSinceNanos = nowNanos;
         }
         if (request.kind != OpenRequest.Kind.LONG_RUNNING) {
             request.weight = scheduler.recordSend(built.getSerializedSize());
         }
         if (probeStartNanos == NEVER) {
-            runtime.wakeAt(getNextPingNanos(nowNanos));
+            responseAlarm.wakeAt(getNextPingNanos(nowNanos));
         }
         sendMessage(built);
     }
@@ -250,9 +278,9 @@ public final class NodeConnection {
         if (!scheduler.hasRequestsInFlight()) {
             return waitingSinceNanos + MAX_PING_DELAY_NANOS;
         }
+        long repeatNanos = pingCount == 0 ? 0 : PING_REPEAT_NANOS.getDelay(pingCount - 1);
         return waitingSinceNanos
-                + new ExponentialBackoff(roundTrips.getTimeoutNanos(nowNanos), MAX_PING_DELAY_NANOS)
-                        .getDelay(pingCount);
+                + Math.max(repeatNanos, Math.min(roundTrips.getTimeoutNanos(nowNanos), MAX_PING_DELAY_NANOS));
     }
 
     private void checkProbe(long nowNanos) {
@@ -287,6 +315,7 @@ public final class NodeConnection {
             connection = null;
         }
         generation++;
+        responseAlarm.cancel();
         accepted = false;
         ready = false;
         retained = false;
@@ -415,8 +444,9 @@ public final class NodeConnection {
         if (!response.hasPing() || !scheduler.hasRequestsInFlight()) {
             pingCount = 0;
         }
-        if (probeStartNanos != NEVER) {
+        if (probeStartNanos != NEVER || (sparse && !scheduler.hasRequestsInFlight())) {
             probeStartNanos = NEVER;
+            responseAlarm.cancel();
             runtime.wakeAt(getNextPingNanos(nowNanos));
         }
     }

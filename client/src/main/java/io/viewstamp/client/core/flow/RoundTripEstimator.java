@@ -9,7 +9,7 @@ import io.viewstamp.timing.DecayingPeak;
 /** The response times of one node. All of its state decays with time, so no past stall affects a later call. */
 public final class RoundTripEstimator {
     /** Above the usual pause of a healthy process. */
-    private static final long MIN_TIMEOUT_NANOS = 25 * MILLISECOND_NANOS;
+    public static final long MIN_TIMEOUT_NANOS = 25 * MILLISECOND_NANOS;
 
     private static final long MAX_SAMPLE_NANOS = 2 * SECOND_NANOS;
     private static final double DECAY_TIME_NANOS = 3.0 * SECOND_NANOS;

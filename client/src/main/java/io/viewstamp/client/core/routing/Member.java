@@ -25,9 +25,18 @@ public final class Member {
     private long retryNanos;
     private long refusingUntilNanos;
     private int refusalCount;
+    private boolean connected;
 
     Member(NodeConnection connection) {
         this.connection = connection;
+        this.connected = connection.isReady();
+    }
+
+    /** Returns true once after an established connection has ended. */
+    boolean pollDisconnected() {
+        boolean wasConnected = connected;
+        connected = connection.isReady();
+        return wasConnected && !connected;
     }
 
     public void addCall(long nowNanos) {

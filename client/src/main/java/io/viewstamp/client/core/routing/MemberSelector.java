@@ -8,6 +8,7 @@ import io.viewstamp.client.core.connection.ConnectionPool;
 import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.protocol.FeatureLevel;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the member that gets a namespace's calls. Any member serves, but a backup adds a hop, so the primary is preferred.
  * While the primary is late, refuses or is not connected yet, calls go to another member, over an open connection if
- * there is one. journal/serving-path.md compares this with other policies.
+ * there is one.
+ *
+ * <p>A group with many clients asks them to <em>spread</em>. Each then prefers the members in its own random order, which no view
+ * changes, so a failure moves only a part of the clients. See journal/client-policy.md.
  */
 public final class MemberSelector {
     /** For a member that answers pings but not calls. It may be cut off, or only wait for a disk or a view change. */
@@ -28,14 +32,27 @@ public final class MemberSelector {
 
     private static final long MAX_DIAL_DELAY_NANOS = 4 * SECOND_NANOS;
 
+    /** Spread clients gain nothing by hurrying to their member, which may have just started. */
+    private static final int SPREAD_DIAL_DELAY_FACTOR = 4;
+
+    /** A member is slow for this long after it has received the clients of a failed one. Their handshakes with a third would prolong that. */
+    private static final long SETTLING_NANOS = SECOND_NANOS;
+
     private final ClientRuntime runtime;
     private final ConnectionPool connections;
 
     /** The primary, and then the primaries of the following views. */
     private List<Member> members = List.of();
 
+    /** The same members in the order of preference. */
+    private List<Member> candidates = List.of();
+
+    private @Nullable Member formerPrimary;
+    private @Nullable Member selectedMember;
+    private long settledNanos;
+    private boolean spreading;
     private boolean served;
-    private long primaryDialNanos;
+    private long preferredDialNanos;
 
     /** Members that were late since the last success. Each doubles the timeout, which bounds the duplicates of a call. */
     private int lateCount;
@@ -54,6 +71,47 @@ public final class MemberSelector {
         return members.isEmpty() ? null : members.get(0);
     }
 
+    List<Member> getCandidates() {
+        return candidates;
+    }
+
+    public boolean isPreferred(Member member) {
+        return !candidates.isEmpty() && candidates.get(0) == member;
+    }
+
+    public boolean isSpreading() {
+        return spreading;
+    }
+
+    /** Reopening a stream costs more than a call, so streams stay with a suspected member in use until its failure is confirmed. */
+    public boolean mustMoveStreams(Member member) {
+        boolean inUse = member == getPrimary() || (isPreferred(member) && member != formerPrimary);
+        return member.connection.isUnresponsive() || (member.connection.isSuspected() && !inUse);
+    }
+
+    void startSpreading(long nowNanos) {
+        spreading = true;
+        candidates.forEach(member -> member.connection.release());
+        candidates = List.of();
+        updateCandidates();
+        delayPreferredDial(nowNanos);
+    }
+
+    private void updateCandidates() {
+        if (!spreading) {
+            candidates = members;
+            return;
+        }
+        List<Member> shuffled = new ArrayList<>(candidates);
+        shuffled.retainAll(members);
+        for (Member member : members) {
+            if (!shuffled.contains(member)) {
+                shuffled.add(runtime.getRandom().nextInt(shuffled.size() + 1), member);
+            }
+        }
+        candidates = shuffled;
+    }
+
     void setAddresses(List<String> addresses) {
         List<Member> previous = members;
         members = addresses.stream()
@@ -66,21 +124,44 @@ public final class MemberSelector {
                 .toList();
         previous.stream().filter(member -> !members.contains(member)).forEach(member -> member.markLateUntil(NEVER));
         served &= !members.isEmpty();
+        if (!previous.isEmpty() && previous.get(0) != getPrimary()) {
+            formerPrimary = previous.get(0);
+        }
+        updateCandidates();
     }
 
     void onViewChanged(long nowNanos) {
         members.forEach(Member::clearRefusals);
         lateCount = 0;
-        delayPrimaryDial(nowNanos);
+        if (!spreading) {
+            delayPreferredDial(nowNanos);
+        }
     }
 
-    void delayPrimaryDial(long nowNanos) {
-        primaryDialNanos = nowNanos + runtime.getRandom().nextLong(MIN_DIAL_DELAY_NANOS, MAX_DIAL_DELAY_NANOS);
+    void onConnectionChanged(NodeConnection connection, long nowNanos) {
+        for (Member member : members) {
+            if (member.connection == connection && member.pollDisconnected()) {
+                settledNanos = nowNanos + SETTLING_NANOS;
+            }
+        }
+        if (!candidates.isEmpty() && candidates.get(0).connection == connection) {
+            delayPreferredDial(nowNanos);
+            if (connection.isReady()) {
+                connection.retain();
+            }
+        }
+    }
+
+    private void delayPreferredDial(long nowNanos) {
+        preferredDialNanos = nowNanos
+                + runtime.getRandom().nextLong(MIN_DIAL_DELAY_NANOS, MAX_DIAL_DELAY_NANOS)
+                        * (spreading ? SPREAD_DIAL_DELAY_FACTOR : 1);
     }
 
     public void recordServing(Member member) {
         member.clearRefusals();
         served = true;
+        formerPrimary = member == formerPrimary ? null : formerPrimary;
         lateCount = 0;
     }
 
@@ -102,27 +183,54 @@ public final class MemberSelector {
     @Nullable
     Member selectMember(long nowNanos) {
         Member unconnected = null;
-        for (int index = 0; index < members.size(); index++) {
-            Member member = members.get(index);
+        for (int index = 0; index < candidates.size(); index++) {
+            Member member = candidates.get(index);
             if (!isHealthy(member, nowNanos)) {
                 continue;
             }
             if (member.connection.isReady()
-                    && (unconnected != members.get(0)
+                    && (unconnected != candidates.get(0)
                             || (served && member.connection.getFeatureLevel() > FeatureLevel.INITIAL))) {
-                if (index > 0 && nowNanos >= primaryDialNanos) {
-                    delayPrimaryDial(nowNanos);
-                    members.get(0).connection.ensureConnected(nowNanos);
+                if (index > 0 && nowNanos >= preferredDialNanos) {
+                    delayPreferredDial(nowNanos);
+                    candidates.get(0).connection.ensureConnected(nowNanos);
+                }
+                if (member != selectedMember) {
+                    settledNanos = index > 0 ? nowNanos + SETTLING_NANOS : 0;
+                    selectedMember = member;
                 }
                 return member;
             }
             unconnected = unconnected == null ? member : unconnected;
         }
-        if (unconnected != null) {
+        if (isSettling(nowNanos)) {
+            runtime.wakeAt(settledNanos);
+        } else if (unconnected != null) {
             unconnected.connection.ensureConnected(nowNanos);
             return null;
+        } else {
+            dialUnhealthyMember(nowNanos);
         }
         return selectUnhealthyMember(nowNanos);
+    }
+
+    private boolean isSettling(long nowNanos) {
+        return nowNanos < settledNanos
+                && selectedMember != null
+                && selectedMember.connection.isReady()
+                && !selectedMember.isRefusing(nowNanos)
+                && members.contains(selectedMember);
+    }
+
+    /** One handshake at a time, because all clients are here together after a restart of the whole cluster. */
+    private void dialUnhealthyMember(long nowNanos) {
+        if (members.stream().noneMatch(member -> member.connection.isConnecting(nowNanos))) {
+            members.stream()
+                    .map(member -> member.connection)
+                    .filter(NodeConnection::isInactive)
+                    .min(Comparator.comparingLong(NodeConnection::getReconnectNanos))
+                    .ifPresent(connection -> connection.ensureConnected(nowNanos));
+        }
     }
 
     private @Nullable Member selectUnhealthyMember(long nowNanos) {
@@ -133,14 +241,6 @@ public final class MemberSelector {
                     && (selected == null || member.getRetryNanos() < selected.getRetryNanos())) {
                 selected = member;
             }
-        }
-        // One handshake at a time, because all clients are here together after a restart of the whole cluster.
-        if (members.stream().noneMatch(member -> member.connection.isConnecting(nowNanos))) {
-            members.stream()
-                    .map(member -> member.connection)
-                    .filter(NodeConnection::isInactive)
-                    .min(Comparator.comparingLong(NodeConnection::getReconnectNanos))
-                    .ifPresent(connection -> connection.ensureConnected(nowNanos));
         }
         if (selected != null && nowNanos < selected.getRetryNanos()) {
             runtime.wakeAt(selected.getRetryNanos());

@@ -123,18 +123,12 @@ public final class RouteTracker {
         resolveCount = 0;
         lastErrorMessage = null;
         cancelResolve();
-        standby.checkIfDue(selector.getMembers(), getGroupId(), nowNanos);
+        standby.checkIfDue(selector.getCandidates(), getGroupId(), nowNanos);
     }
 
     public void onConnectionChanged(NodeConnection connection, long nowNanos) {
         standby.onConnectionChanged(connection, getGroupId(), nowNanos);
-        Member primary = selector.getPrimary();
-        if (primary != null && primary.connection == connection) {
-            selector.delayPrimaryDial(nowNanos);
-            if (connection.isReady()) {
-                connection.retain();
-            }
-        }
+        selector.onConnectionChanged(connection, nowNanos);
     }
 
     /** Adopts {@code offered} if it is newer than the known route. {@code sender} is null unless a member has sent it. */
@@ -158,6 +152,10 @@ public final class RouteTracker {
                             : offered);
             listener.onMembersChanged();
         }
+        if (offered.getSpreadClients() && !selector.isSpreading()) {
+            selector.startSpreading(nowNanos);
+            standby.restart(nowNanos);
+        }
     }
 
     private boolean isPrimaryConnected() {
@@ -178,15 +176,21 @@ public final class RouteTracker {
 
     private void adoptView(Route newRoute, @Nullable NodeConnection sender, long nowNanos) {
         Member formerPrimary = selector.getPrimary();
+        List<Member> formerCandidates = selector.getCandidates();
         installRoute(newRoute);
         viewCount++;
         selector.onViewChanged(nowNanos);
-        standby.restart(nowNanos);
+        if (!selector.getCandidates().equals(formerCandidates)) {
+            standby.restart(nowNanos);
+        }
         cancelResolve();
-        if (formerPrimary != null && formerPrimary != selector.getPrimary() && formerPrimary.connection != sender) {
+        if (formerPrimary != null
+                && formerPrimary != selector.getPrimary()
+                && formerPrimary.connection != sender
+                && (formerPrimary == formerCandidates.get(0) || formerPrimary.connection.hasOpenRequests())) {
             // It may have failed with this client's calls or streams.
             formerPrimary.connection.sendPing(nowNanos);
-            if (formerPrimary.hasCalls() && !formerPrimary.isLate(nowNanos)) {
+            if ((formerPrimary.hasCalls() || selector.isPreferred(formerPrimary)) && !formerPrimary.isLate(nowNanos)) {
                 formerPrimary.markLateUntil(nowNanos + SECOND_NANOS);
             }
         }

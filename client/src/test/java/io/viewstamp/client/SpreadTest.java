@@ -1,0 +1,129 @@
+package io.viewstamp.client;
+
+import static io.viewstamp.client.ScriptedCluster.createRoute;
+import static io.viewstamp.client.ScriptedCluster.getValue;
+import static io.viewstamp.protocol.Request.BodyCase.RANGE;
+import static io.viewstamp.protocol.Request.BodyCase.WATCH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.ScriptedCluster.Exchange;
+import io.viewstamp.client.ScriptedCluster.Node;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.WatchResponse;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Many clients, each with a watch, whose group asks them to spread over its members. */
+class SpreadTest extends ScriptedTest {
+    private static final int CLIENT_COUNT = 60;
+
+    private final List<Node> nodes = List.of(a, b, c);
+    private final List<Namespace> namespaces = new ArrayList<>();
+    private final List<Node> watchNodes = new ArrayList<>();
+    private List<Node> preferredNodes;
+
+    @BeforeEach
+    void spreadClients() {
+        for (int seed = 0; seed < CLIENT_COUNT; seed++) {
+            namespaces.add(cluster.createBuilder()
+                    .random(new SplittableRandom(seed))
+                    .build()
+                    .getNamespace(ScriptedCluster.NAMESPACE));
+            CompletableFuture<?> watch = namespaces.get(seed).watchAsync(KeyRange.all(), 0, event -> {});
+            confirmWatches();
+            getValue(watch);
+        }
+        assertThat(readForSeconds(25)).containsOnly(a);
+        watchNodes.clear();
+        announceView(a, 0);
+        preferredNodes = readForSeconds(100);
+    }
+
+    private void announceView(Node sender, long view) {
+        cluster.route = createRoute(1, view);
+        sender.announceRoute(cluster.route.toBuilder().setSpreadClients(true).build());
+    }
+
+    private void confirmWatches() {
+        for (Node node : nodes) {
+            for (Exchange watch : node.takeAll(WATCH)) {
+                watchNodes.add(node);
+                watch.respond(Response.newBuilder()
+                        .setWatch(WatchResponse.newBuilder().setCompleteRevision(1)));
+            }
+        }
+    }
+
+    /** Returns, for each client, the node of its last read. */
+    private List<Node> readForSeconds(int secondCount) {
+        List<Node> readNodes = new ArrayList<>();
+        for (int second = 0; second < secondCount; second++) {
+            readNodes.clear();
+            for (Namespace target : namespaces) {
+                CompletableFuture<?> read = target.getAsync("key");
+                for (Node node : nodes) {
+                    for (Exchange exchange : node.takeAll(RANGE)) {
+                        readNodes.add(node);
+                        exchange.respond(createRange(1, false));
+                    }
+                }
+                getValue(read);
+            }
+            confirmWatches();
+            loop.advanceMillis(1000);
+        }
+        return readNodes;
+    }
+
+    @Test
+    void callsAndWatchesDivideAmongTheMembersOverTwoConnectionsEach() {
+        assertThat(nodes)
+                .allSatisfy(node ->
+                        assertThat(Collections.frequency(preferredNodes, node)).isBetween(12, 28));
+        assertThat(watchNodes)
+                .containsExactlyInAnyOrderElementsOf(
+                        preferredNodes.stream().filter(node -> !node.equals(a)).toList());
+        assertThat(nodes.stream().mapToInt(node -> node.links.size()).sum()).isEqualTo(2 * CLIENT_COUNT);
+    }
+
+    @Test
+    void plannedViewChangeMovesNoClientAndOpensNoConnection() {
+        int connectCount = a.connectCount + b.connectCount + c.connectCount;
+        watchNodes.clear();
+        List.of(b, c, a).forEach(node -> announceView(node, 1));
+
+        assertThat(readForSeconds(30)).isEqualTo(preferredNodes);
+        assertThat(watchNodes).isEmpty();
+        assertThat(a.connectCount + b.connectCount + c.connectCount).isEqualTo(connectCount);
+    }
+
+    @Test
+    void onlyTheClientsOfAFailedBackupMoveAndLaterReturn() {
+        int connectCount = a.connectCount + b.connectCount;
+        watchNodes.clear();
+        c.kill();
+
+        assertThat(readForSeconds(1)).containsOnly(a, b);
+        assertThat(watchNodes).hasSize(Collections.frequency(preferredNodes, c)).containsOnly(a, b);
+        assertThat(a.connectCount + b.connectCount).isEqualTo(connectCount);
+        c.killed = false;
+        assertThat(readForSeconds(30)).isEqualTo(preferredNodes);
+        assertThat(Collections.frequency(watchNodes, c)).isEqualTo(Collections.frequency(preferredNodes, c));
+    }
+
+    @Test
+    void noticeOfANewViewMovesTheClientsOfASilentPrimaryAtOnce() {
+        watchNodes.clear();
+        a.silent = true;
+        List.of(b, c).forEach(node -> announceView(node, 1));
+
+        assertThat(readForSeconds(1)).containsOnly(b, c);
+        assertThat(cluster.takeFromAllNodes(WATCH))
+                .hasSizeGreaterThanOrEqualTo(Collections.frequency(preferredNodes, a));
+    }
+}
