@@ -3,6 +3,7 @@ package io.viewstamp.testkit.bench;
 import io.viewstamp.testkit.calls.CallsCommand;
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
+import io.viewstamp.testkit.cluster.EarlierBuild;
 import io.viewstamp.testkit.cluster.PacketFilter;
 import io.viewstamp.testkit.cluster.TemporaryDirectory;
 import io.viewstamp.testkit.driver.Driver;
@@ -60,6 +61,12 @@ public final class BenchCommand implements Callable<Integer> {
             split = ",",
             description = "Uses this cluster instead of starting one, and deletes the created namespaces afterwards.")
     private List<String> endpoints = List.of();
+
+    @Option(
+            names = "--servers-from",
+            paramLabel = "DIR",
+            description = "Runs the nodes from an unpacked release or a built checkout, under this version's clients.")
+    private @Nullable Path earlierBuildDirectory;
 
     @Option(names = "--seed", paramLabel = "S", description = "Default: 1.")
     private long seed = 1;
@@ -121,6 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean json;
 
     private @Nullable ClusterCredentials credentials;
+    private @Nullable EarlierBuild earlierBuild;
     private Path logDirectory;
     private Driver driver;
 
@@ -136,6 +144,9 @@ public final class BenchCommand implements Callable<Integer> {
                 driver = Drivers.forSystem(system);
                 workload = loadWorkload();
                 checkOptions(workload);
+                if (earlierBuildDirectory != null) {
+                    earlierBuild = EarlierBuild.openDirectory(earlierBuildDirectory);
+                }
                 if (workload.tls()) {
                     credentials = credentialDirectory == null
                             ? ClusterCredentials.createDirectory(scratch.getPath())
@@ -153,6 +164,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     private void checkOptions(Workload workload) {
         rateOptions.checkOptions(workload);
+        if (earlierBuildDirectory != null && (!endpoints.isEmpty() || !system.equals(ViewstampDriver.NAME))) {
+            throw new IllegalArgumentException("--servers-from excludes --endpoints and --system");
+        }
         boolean hasFaults = !faultOptions.listFaults().isEmpty();
         if ((hasFaults || stages) && (!endpoints.isEmpty() || workload.capacitySearch())) {
             throw new IllegalArgumentException(
@@ -201,7 +215,8 @@ public final class BenchCommand implements Callable<Integer> {
                 jvmOptions,
                 logDirectory,
                 partitioned,
-                faultOptions.shortTimeouts))) {
+                faultOptions.shortTimeouts,
+                earlierBuild))) {
             try {
                 return runWorkload(workload, cluster, cores);
             } finally {
@@ -235,6 +250,9 @@ public final class BenchCommand implements Callable<Integer> {
         }
         if (tls || credentialDirectory != null) {
             workload = workload.withField("tls", true);
+        }
+        if (earlierBuildDirectory != null) {
+            workload = workload.withField("omit_instance_ids", true);
         }
         if (!driver.hasShardSets()) {
             workload = workload.withField("shard_set_fraction", 0);

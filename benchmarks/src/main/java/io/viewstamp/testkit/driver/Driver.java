@@ -2,12 +2,14 @@ package io.viewstamp.testkit.driver;
 
 import io.netty.channel.EventLoop;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
+import io.viewstamp.testkit.cluster.EarlierBuild;
 import io.viewstamp.testkit.cluster.ServerProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One system under test. */
 public interface Driver {
@@ -43,6 +45,7 @@ public interface Driver {
      * @param jvmOptions extra options for servers that run in a JVM
      * @param isolatable starts the servers so that a {@link io.viewstamp.testkit.cluster.PacketFilter} can isolate them
      * @param shortTimeouts makes another system suspect its leader after {@link #SHORT_TIMEOUT}
+     * @param earlierBuild the version of Viewstamp to start, or null for this one
      */
     record Layout(
             int nodeCount,
@@ -50,9 +53,10 @@ public interface Driver {
             List<String> jvmOptions,
             Path logDirectory,
             boolean isolatable,
-            boolean shortTimeouts) {
+            boolean shortTimeouts,
+            @Nullable EarlierBuild earlierBuild) {
         public Layout(int nodeCount, List<List<Integer>> coresByNode, List<String> jvmOptions, Path logDirectory) {
-            this(nodeCount, coresByNode, jvmOptions, logDirectory, false, false);
+            this(nodeCount, coresByNode, jvmOptions, logDirectory, false, false, null);
         }
     }
 

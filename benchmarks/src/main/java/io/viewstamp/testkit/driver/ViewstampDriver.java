@@ -62,6 +62,9 @@ public final class ViewstampDriver implements Driver {
                 .setIsolatable(layout.isolatable())
                 .setLogDirectory(layout.logDirectory())
                 .addJvmOptions(layout.jvmOptions().toArray(String[]::new));
+        if (layout.earlierBuild() != null) {
+            options.setEarlierBuild(layout.earlierBuild());
+        }
         return cores.isEmpty()
                 ? options.setHeapMegabytes(UNPINNED_HEAP_MEGABYTES)
                 : options.setMachineMegabytes(coreCount * getMegabytesPerCore());

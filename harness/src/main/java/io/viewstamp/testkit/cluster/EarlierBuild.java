@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 public record EarlierBuild(Path launcher, List<Path> clientJars) {
     private static final Pattern CLIENT_JAR =
             Pattern.compile("(lib|\\.build/[0-9a-f]+)/cli/\\d+-viewstamp-(client|protocol|security)-\\d.*\\.jar");
-    private static final int CLIENT_JAR_COUNT = 3;
+
     private static final int MAX_JAR_DEPTH = 4;
 
     /** Throws {@link IllegalArgumentException} unless {@code directory} contains exactly one build */
@@ -30,8 +30,9 @@ public record EarlierBuild(Path launcher, List<Path> clientJars) {
             List<Path> jars = files.filter(file ->
                             CLIENT_JAR.matcher(root.relativize(file).toString()).matches())
                     .toList();
-            if (jars.size() != CLIENT_JAR_COUNT) {
-                throw new IllegalArgumentException("directory=" + directory + " has " + jars.size() / CLIENT_JAR_COUNT
+            long buildCount = jars.stream().map(Path::getParent).distinct().count();
+            if (buildCount != 1) {
+                throw new IllegalArgumentException("directory=" + directory + " has " + buildCount
                         + " builds, expected 1; its bin/viewstamp builds a checkout");
             }
             return new EarlierBuild(launcher, jars);
