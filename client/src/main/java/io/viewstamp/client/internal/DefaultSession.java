@@ -67,6 +67,7 @@ final class DefaultSession implements Session {
     private @Nullable Call grantStream;
 
     private boolean closeSent;
+    private boolean isOffline;
     private volatile boolean hasEnded;
 
     DefaultSession(DefaultRawNamespace namespace, SessionKeeper keeper, SessionInfo info, long firstSendNanos) {
@@ -148,14 +149,8 @@ final class DefaultSession implements Session {
                 .build();
         DefaultShardMembership membership = new DefaultShardMembership(this, join, options, listener);
         VoidFuture joined = runWithTimeout("joining shard set '" + shardSet + "'", () -> {
-            DefaultShardMembership previous = memberships.get(shardSet);
-            if (previous != null && !previous.isLeaving()) {
-                return membership.reject(Failures.create(
-                        FailureCode.ALREADY_EXISTS,
-                        "session " + getId() + " is already a member of shard set '" + shardSet + "'"));
-            }
-            memberships.put(shardSet, membership);
-            return membership.joinAfter(previous);
+            HandoffWarmUp.runOncePerClient(this);
+            return startMembership(shardSet, membership);
         });
         ClientFuture<ShardMembership> future =
                 (ClientFuture<ShardMembership>) joined.<ShardMembership>thenApply(unused -> membership);
@@ -168,6 +163,26 @@ final class DefaultSession implements Session {
         stopReason.compareAndSet(null, LossReason.RESIGNED);
         return context.runRelease(
                 "closing session " + getId(), namespace.getTimeoutNanos(), this::startClose, this::createStoppedSignal);
+    }
+
+    Signal startMembership(String shardSet, DefaultShardMembership membership) {
+        DefaultShardMembership previous = memberships.get(shardSet);
+        if (previous != null && !previous.isLeaving()) {
+            return membership.reject(Failures.create(
+                    FailureCode.ALREADY_EXISTS,
+                    "session " + getId() + " is already a member of shard set '" + shardSet + "'"));
+        }
+        memberships.put(shardSet, membership);
+        return membership.joinAfter(previous);
+    }
+
+    /** Returns a session that the cluster does not know: it sends nothing, and each of its commands succeeds at once. */
+    DefaultSession createOfflineSession() {
+        SessionInfo info =
+                SessionInfo.newBuilder().setTtlMillis(getTtl().toMillis()).build();
+        DefaultSession offline = new DefaultSession(namespace, keeper, info, context.getNowNanos());
+        offline.isOffline = true;
+        return offline;
     }
 
     DefaultRawNamespace getNamespace() {
@@ -263,6 +278,10 @@ final class DefaultSession implements Session {
             onFailure.accept(localFailure);
             return;
         }
+        if (isOffline) {
+            onResult.accept(CommandResult.getDefaultInstance());
+            return;
+        }
         Completion completion = Completion.of(response -> onResult.accept(response.getWrite()), failure -> {
             if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
                 context.runOnLoop(() -> executeUntilAnswered(command, onResult, onRepetitionFailure));
@@ -317,7 +336,7 @@ final class DefaultSession implements Session {
     }
 
     void openGrantStream() {
-        if (grantStream == null && !hasEnded) {
+        if (grantStream == null && !hasEnded && !isOffline) {
             grantStream = Call.createStream(
                             namespace.getChannel(),
                             () -> Request.newBuilder()
@@ -380,7 +399,7 @@ final class DefaultSession implements Session {
         }
     }
 
-    private void dispatchUpdate(GrantsUpdate update) {
+    void dispatchUpdate(GrantsUpdate update) {
         for (ReplacedMembership replaced : update.getReplacedMembershipsList()) {
             DefaultShardMembership membership = memberships.get(replaced.getShardSet());
             if (membership != null) {

@@ -45,6 +45,9 @@ final class ShardRegistry {
     /** Kept for the life of the client, so that only its first join with an instance id displaces a newer process. */
     final Map<InstanceId, Long> incarnations = new HashMap<>();
 
+    /** See {@link HandoffWarmUp}. */
+    boolean isWarmedUp;
+
     ShardRegistry(ClientContext context) {
         this.context = context;
     }

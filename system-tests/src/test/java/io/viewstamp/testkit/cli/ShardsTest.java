@@ -10,11 +10,13 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +82,17 @@ class ShardsTest {
         assertThat(second.waitFor()).isEqualTo(7);
         assertThat(cli.run("shards status deploy").getText()).containsPattern("1 +- +- +reserved +v2");
         assertThat(cli.run("shards list").getText()).containsPattern("deploy +2 +0 +2 +2");
+    }
+
+    @Test
+    void releaseCodeIsLoadedBeforeTheFirstHandoff() throws Exception {
+        Process worker = startWorker("warm --shards 1 --worker w", WORKER);
+        expectLines(worker, "acquired 0");
+
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        Process listing = new ProcessBuilder(jcmd, Long.toString(worker.pid()), "VM.class_hierarchy").start();
+        assertThat(listing.inputReader().lines().filter(line -> line.contains("io.viewstamp.protocol.Re")))
+                .anyMatch(line -> line.contains(ResignRequest.Builder.class.getName()));
     }
 
     @Test
