@@ -104,3 +104,31 @@ entry, which the primary and then the backups apply without a break.
   live heaps, so memory that the node frees in between distorts it.
 - The first member of a set of 40,000 shards receives all grants in one entry, which took 200-230 ms in cold code.
 - Ten thousand native campaigns that arrive at once on one connection stall the loop for 60-190 ms.
+
+## Second pass
+
+The same kind of VM. Old and new ran alternately.
+
+**etcd's queue is linear.** Queueing 2,500, 5,000 and 10,000 candidates took 375, 732 and 1,556 ms in the first round on a cluster, and 162, 476
+and 845 ms in the second.
+
+**Whole ranges grew faster than their size because of the collector,** in whichever process holds the result as objects. For the etcd API that
+was the node. `RangeCall` now reads pages of 4,096 keys and keeps them encoded; the two were not measured apart.
+
+| Whole range through etcd, ms | Before | After |
+|---|---|---|
+| 100,000 keys | 192, 104, 253 | 126, 96, 112 |
+| 1,000,000 keys | 2,134, 2,278, 2,221 | 1,067, 1,054, 1,272 |
+
+The rest is in the caller. With a pre-touched young generation of 6 GB there, ten times the keys took 11 times as long through the Java client instead of 16,
+and 6.5 times in pages instead of 9.4, in one run each. A list that decodes its entries on access would only move that cost to the code that keeps them, so it was not built.
+
+**The worst stall was a large shard set.** One entry ended the batch of joins and moved 40,000 shards in 430 ms, and their resignations then arrived at once.
+The profile was flat, at about 10 µs per move. An entry now moves at most 1,024 shards or assigns 4,096 free ones, and restarts the batch's timer for the rest, which needs no new state.
+
+| 1,000 workers join a set of 40,000 shards, ms | Before | After |
+|---|---|---|
+| Stall | 1,142, 926, 1,108 | 151, 183, 160 |
+| Until the spread is even | 11,699, 9,623, 10,983 | 11,213, 9,271, 8,430 |
+
+Steps of 256 moves, one per tick of 20 ms, would add 0.3 s to a cold start of 4,000 shards. The first join still creates all of a set's elections in one entry.

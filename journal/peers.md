@@ -164,3 +164,25 @@ The same at 34dcaea, in turn on one noisy VM. Why ZooKeeper met the limit only a
 | `baseline` | 131,067; 124,107; 86,428 | 1,270,666; 997,883; 1,340,270 |
 | ZooKeeper | 4,944; 4,439; 5,309 | 56,271; 72,893; 89,369 |
 | c04b989, right after the third run of Viewstamp | 657,749 | 1,275,422 |
+
+## Why ZooKeeper's figure varied
+
+`bench capacity --system zookeeper` ran on two 8-core VMs, with one core per server. Its steps were matched with the servers' collections, slow syncs and snapshots, and with
+the machine's memory and steal time.
+
+| Cause | Evidence | Action |
+|---|---|---|
+| **Heap growth** | The maximum heap was half of the machine, and ZGC's first three collections start at 10%, 20% and 30% of it. While the heaps grew beyond their initial 4 GB, three steps had a p99 of 590 to 1,170 ms, between steps of 22 and 11 ms at about the same rate. The bisection never returns above a failed rate. On a machine of 125 GB those thresholds are 6, 12 and 19 GB, so the heap grows throughout the search. | A fixed, pre-touched heap of 4 GB. No later step exceeded 80 ms. |
+| **Steal time** | Three equal runs with 1, 54 and 65 s of steal time in 170 s reached 19,300, 13,900 and 7,200 ops/s. The result reported only the steal time of the best step, which was 0 in the second run too. | The search reports the highest steal time of a failed step. |
+| **A deep queue** | `FollowerZooKeeperServer.sync` calls `size()` on a linked queue of all pending syncs. Unpinned, the saturated rate was 54,000 ops/s twice with a limit of 1,000 outstanding requests, 66,000 and 61,000 with 4,000, 67,000 and 55,000 with 20,000, and 9,600 and 7,200 with 200,000. That is why the closed loop could serve less than the open one. | A limit of 4,000 |
+| Snapshots | Each server wrote one about every 15 s, and most failed steps of one run had one. The gain was not measured by itself. | `snapCount` of 1,000,000 |
+
+| `--warm-up 40s --duration 4s`, on one VM | ops/s at p99 10 ms | Saturated |
+|---|---|---|
+| The former options | 4,900 | 20,000 |
+| The present ones, with at most 0.1 stolen cores | 20,700; 22,700; 19,100; 18,900; 19,800 | 45,600; 45,400; 40,800; 43,300; 60,400 |
+
+The run at 4,900 reproduces the fourth comparison: its first two rates failed, and every later step had a p99 of 2 to 4 ms.
+
+**What failed.** G1 with a pause goal of 8 ms gave 6,400 ops/s. Without pinning, the scheduler decided the p99: 18,300 and 13,500. With one core per server, the p99 is
+near 10 ms over a wide range of rates, so steps of 2 s gave 17,900 to 26,900 even with a fixed heap; use steps of 4 s.
