@@ -79,6 +79,24 @@ class NormalOperationTest extends ScriptedGroupTest {
     }
 
     @Test
+    void limitsUncommittedBytesForASlowLinkButNotForSlowDisks() {
+        b.diskStalled = true;
+        c.diskStalled = true;
+        group.submit(a, "x".repeat(100_000));
+        group.run(1_000);
+        assertThat(a.replica.isAcceptingCommands()).isTrue();
+
+        group.holdRule = packet -> packet.from().equals("A");
+        group.run(500);
+        assertThat(a.replica.isAcceptingCommands()).isFalse();
+
+        group.holdRule = _ -> false;
+        group.deliverHeld();
+        group.run(100);
+        assertThat(a.replica.isAcceptingCommands()).isTrue();
+    }
+
+    @Test
     void sendsNothingWhileIdle() {
         group.commit("w");
         group.run(1_000);
