@@ -118,7 +118,7 @@ the commits of that day, and show only how rare a detection is.
 | A node below the group's level becomes a learner | `PeerLevelsTest.nodeBelowTheLevelOfTheGroupIsIgnored` (new) | seed 43 (new check) |
 | A field above the group's level reaches the log | `LevelOneCompatibilityTest.optionsAndOperationsAreRefusedBeforeTheLog` | **not run: no check** |
 
-Only scripted tests cover three of them. The first needs a response that outlives its connection; `RandomScheduleTest`, which
+At first only scripted tests covered three of them. The first needs a response that outlives its connection; `RandomScheduleTest`, which
 delays single messages, does catch it. A missing backlog report makes a session expire on time, which no history check can
 call wrong. And a simulated node of the first release only announces level 1 and runs the current code, so it cannot diverge.
 
@@ -128,3 +128,27 @@ read rounds to a primary that could not decode them. It now ends its reads when 
 The first bound on a postponed expiry, 120 s with nodes paused for 62% of the time, was wrong: it failed 10 of 200 correct
 runs, because the serving clock omits part of each pause. The four that were examined expired after 125-135 s. It is now 180 s with
 43% of pauses, which passed 300 of 300, and still catches its defect.
+
+### The three missed defects
+
+Each now has a check. A backup asserts that a response is not for a round that it has not started, which detects a response to an earlier
+run long before one makes a read stale. One run in fifty pauses a single member that has renewals, and requires that a dead session outlasts
+that backlog. And no node of the first release may execute a command that `FeatureGate` assigns to a later level.
+
+These three, and ten of the others, ran again at b996672, from seed 1 until the first failure:
+
+| Defect | Seed |
+|---|---|
+| A backup accepts a response to its earlier run | 176 |
+| An unanswered forward is reported as a refusal | 762 |
+| "Not applied" ignores an earlier attempt that is still open | 1 |
+| Writes wait for a silent member | 72 |
+| A grant stream opens without a read round | 37 |
+| Streams have no periodic check | 157 |
+| A forwarded caller counts as a node | 8 |
+| A backup does not report its backlog | 30 |
+| Each view change restarts the 60 s | 72 |
+| A refusal for memory is not logged | 141 |
+| A backup's own pin skips a compaction | 139 |
+| The feature level rises although a member lacks it | 4 |
+| A field above the group's level reaches the log | 4 |
