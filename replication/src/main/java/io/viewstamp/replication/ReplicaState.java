@@ -144,6 +144,7 @@ final class ReplicaState {
     /** Schedules a write of the metadata. No message leaves until it is durable. */
     void persist() {
         metadataChanged = true;
+        host.onMetadataChanged();
         host.requestFlush();
     }
 

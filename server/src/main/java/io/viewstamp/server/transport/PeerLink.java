@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
@@ -47,6 +48,7 @@ final class PeerLink implements ChannelListener {
     private @Nullable Object retryTimer;
 
     private @Nullable FramedChannel channel;
+    private int featureLevel;
     private long sentFrameCount;
     private long acknowledgedFrameCount;
     private int unacknowledgedSweepCount;
@@ -75,6 +77,15 @@ final class PeerLink implements ChannelListener {
             droppedAtFullQueue = true;
         }
         drainQueue();
+    }
+
+    /** Drops the frame unless the link is connected to a node that is later than the first release. */
+    void sendIfSupported(byte[] buffer, int offset, int length) {
+        if (channel != null && featureLevel > FeatureLevel.INITIAL) {
+            send(buffer, offset, length);
+        } else {
+            keepConnected();
+        }
     }
 
     void keepConnected() {
@@ -153,6 +164,7 @@ final class PeerLink implements ChannelListener {
         cancelAttempts();
         retryTimer = null;
         channel = accepted;
+        featureLevel = FeatureLevel.negotiate(reply.getFeatureLevel());
         accepted.setListener(this);
         sentFrameCount = 0;
         acknowledgedFrameCount = 0;
