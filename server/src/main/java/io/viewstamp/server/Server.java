@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,8 @@ public final class Server implements AutoCloseable {
                 runtime.createExecutor("wal", 1),
                 runtime.createExecutor("checkpoint", 1),
                 runtime::getNanoTime,
-                runtime.createRandom());
+                runtime.createRandom(),
+                LockSupport::parkNanos);
         StorageOptions storageOptions = StorageOptions.createDefault(name, options.trustDisk());
         node = new Node(
                 options.identity(),

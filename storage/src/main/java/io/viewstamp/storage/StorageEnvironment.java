@@ -1,6 +1,7 @@
 package io.viewstamp.storage;
 
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param walExecutor writes and syncs the WAL
  * @param backgroundExecutor reads and writes checkpoints, and prepares and reclaims WAL segments
  * @param random used only within {@link Storage#open}; seeded differently in each process
+ * @param nanoSleeper blocks the WAL executor for up to the given time
  */
 public record StorageEnvironment(
         DataDirectory directory,
@@ -18,9 +20,22 @@ public record StorageEnvironment(
         Executor walExecutor,
         Executor backgroundExecutor,
         LongSupplier nanoClock,
-        RandomGenerator random) {
+        RandomGenerator random,
+        LongConsumer nanoSleeper) {
+
+    /** An environment in which no sync waits for more records. */
+    public StorageEnvironment(
+            DataDirectory directory,
+            WatermarkStore watermarkStore,
+            Executor walExecutor,
+            Executor backgroundExecutor,
+            LongSupplier nanoClock,
+            RandomGenerator random) {
+        this(directory, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random, _ -> {});
+    }
 
     StorageEnvironment withDirectory(DataDirectory replacement) {
-        return new StorageEnvironment(replacement, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random);
+        return new StorageEnvironment(
+                replacement, watermarkStore, walExecutor, backgroundExecutor, nanoClock, random, nanoSleeper);
     }
 }

@@ -34,6 +34,7 @@ final class WriteAheadLog implements Closeable {
 
     // WAL executor only.
     private final FrameWriter writer;
+    private final SyncPacer pacer;
     private final LiveRecords liveRecords = new LiveRecords();
     private boolean started;
     private long encodedWriteSequence;
@@ -57,6 +58,7 @@ final class WriteAheadLog implements Closeable {
         runId = environment.random().nextLong() | 1;
         pool = new SegmentPool(environment.directory(), tasks, runNumber, options.segmentSizeBytes());
         writer = new FrameWriter(options, pool, runId, this::onFrameSynced);
+        pacer = new SyncPacer(environment.nanoClock().getAsLong());
     }
 
     /** Writes the initial records on the calling thread, and then replaces the previous run atomically. */
@@ -118,6 +120,11 @@ final class WriteAheadLog implements Closeable {
     }
 
     private void writeBatch() throws IOException {
+        long delayNanos = pacer.computeDelayNanos(environment.nanoClock().getAsLong());
+        if (delayNanos > 0) {
+            environment.nanoSleeper().accept(delayNanos);
+            syncStartNanos = environment.nanoClock().getAsLong();
+        }
         List<Write> batch;
         synchronized (queueLock) {
             batch = queue;
@@ -126,6 +133,7 @@ final class WriteAheadLog implements Closeable {
         long batchSizeBytes = 0;
         for (Write write : batch) {
             writeRecord(write.record, write.sizeBytes);
+            pacer.addRecord(write.record);
             encodedWriteSequence++;
             batchSizeBytes += write.sizeBytes;
         }
