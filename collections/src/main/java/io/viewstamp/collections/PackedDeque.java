@@ -69,14 +69,18 @@ public final class PackedDeque {
         }
         long offset = offsets.get(index);
         byte[] element = new byte[(int) Math.min(maxBytes, offsets.get(index + 1) - offset)];
+        copyBytes(offset, element, element.length);
+        return element;
+    }
+
+    private void copyBytes(long offset, byte[] target, int byteCount) {
         int chunkIndex = getChunkIndex(offset);
         int position = (int) (offset % CHUNK_BYTES);
-        for (int copiedBytes = 0; copiedBytes < element.length; position = 0) {
-            int length = Math.min(element.length - copiedBytes, CHUNK_BYTES - position);
-            System.arraycopy(chunks.get(chunkIndex++), position, element, copiedBytes, length);
+        for (int copiedBytes = 0; copiedBytes < byteCount; position = 0) {
+            int length = Math.min(byteCount - copiedBytes, CHUNK_BYTES - position);
+            System.arraycopy(chunks.get(chunkIndex++), position, target, copiedBytes, length);
             copiedBytes += length;
         }
-        return element;
     }
 
     public void addLast(byte[] element) {
@@ -181,10 +185,29 @@ public final class PackedDeque {
         }
 
         public byte[] get(long index) {
+            requireOpen(index);
+            return elements.get(index);
+        }
+
+        public int getLength(long index) {
+            return (int) (elements.offsets.get(index + 1) - elements.offsets.get(index));
+        }
+
+        /** Returns an array that starts with the element: {@code buffer} where possible, and otherwise a new one. */
+        public byte[] readElement(long index, byte[] buffer) {
+            requireOpen(index);
+            int length = getLength(index);
+            if (length > buffer.length || elements.findRun(index) != null) {
+                return elements.get(index);
+            }
+            elements.copyBytes(elements.offsets.get(index), buffer, length);
+            return buffer;
+        }
+
+        private void requireOpen(long index) {
             if (released) {
                 throw new IllegalStateException("index=" + index + " is read from a released snapshot");
             }
-            return elements.get(index);
         }
 
         /** Permits the reuse of the chunks. Optional; called on the deque's thread, after the last read. */

@@ -54,6 +54,12 @@ class PackedDequeTest {
             } else if (choice < 99 && !snapshots.isEmpty()) {
                 OpenSnapshot open = snapshots.remove(random.nextInt(snapshots.size()));
                 assertElements(open.snapshot()::get, open.expected());
+                byte[] buffer = new byte[10_000];
+                assertElements(
+                        index -> Arrays.copyOf(
+                                open.snapshot().readElement(index, buffer),
+                                open.snapshot().getLength(index)),
+                        open.expected());
                 open.snapshot().release();
             }
         }

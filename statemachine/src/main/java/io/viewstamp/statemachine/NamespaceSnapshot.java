@@ -29,6 +29,7 @@ final class NamespaceSnapshot implements Snapshot {
     private static final int MAGIC = 0x534e5356;
 
     private static final int BUFFER_BYTES = 64 * 1024;
+    private static final int RECORD_BUFFER_BYTES = 8 * 1024;
 
     private final int featureLevel;
     private final KeyStore keys;
@@ -76,9 +77,12 @@ final class NamespaceSnapshot implements Snapshot {
         }
         LongDeque revisions = history.revisions();
         encoder.writeInt32NoTag(revisions.getSize());
+        byte[] recordBuffer = new byte[RECORD_BUFFER_BYTES];
         for (long sequence = revisions.getEndIndex() - 1; sequence >= revisions.getFirstIndex(); sequence--) {
             encoder.writeInt64NoTag(revisions.get(sequence));
-            encoder.writeByteArrayNoTag(history.replacedRecords().get(sequence));
+            int length = history.replacedRecords().getLength(sequence);
+            encoder.writeUInt32NoTag(length);
+            encoder.writeRawBytes(history.replacedRecords().readElement(sequence, recordBuffer), 0, length);
         }
         encoder.flush();
     }
