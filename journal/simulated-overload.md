@@ -20,6 +20,9 @@ second, and the packet limit about 5,000.
 | A client shed late calls only after a response that was in time. Once all responses were late, it sent every call just before its deadline. | A late response also makes it shed. |
 | The wait for a read round was in neither of the client's two delays, so reads piled up in the node and their responses left in one burst. | It has a target of 250 ms. |
 
+At first `AppendWindow` also rejected the primary's own entries. Waiting writes refilled it after each commit, so a dead leader's session did not expire.
+It now holds back only the writes of clients.
+
 Goodput in calls a second, in seeds 1 to 4, with one mechanism disabled. A dash passed the test, which requires 70% of the capacity.
 
 | Disabled | CPU limit | Packet limit |

@@ -1,7 +1,7 @@
 package io.viewstamp.replication;
 
 /**
- * Limits a primary's uncommitted bytes. Read rounds share their connections with Prepares, so on a saturated link every read and
+ * Limits the uncommitted bytes of clients. Read rounds share their connections with Prepares, so on a saturated link every read and
  * renewal waits for those bytes. The limit follows the delay of read rounds, which no disk affects. See journal/simulated-overload.md.
  */
 final class AppendWindow {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Normal operation on the primary (section 4.1). An entry commits once any f+1 members hold it durably. */
 final class Primary implements Role {
+    /** Above the largest {@link AppendWindow} and one write, so that clients cannot starve the service's own entries. */
+    private static final int MAX_UNCOMMITTED_BYTES = 12 * 1024 * 1024;
 
     /** How much log a lagging backup may keep in memory, so that a short outage needs no checkpoint transfer. */
     private static final int MAX_RETAINED_BYTES = 16 * 1024 * 1024;
@@ -72,8 +74,12 @@ final class Primary implements Role {
         return serving;
     }
 
+    boolean canAppend() {
+        return serving && !epochEnding && getUncommittedBytes() < MAX_UNCOMMITTED_BYTES;
+    }
+
     boolean isAcceptingCommands() {
-        return serving && !epochEnding && appendWindow.isOpen(getUncommittedBytes());
+        return canAppend() && appendWindow.isOpen(getUncommittedBytes());
     }
 
     private long getUncommittedBytes() {

@@ -30,7 +30,7 @@ public interface Replica {
     /** A client reports a silent primary; a backup verifies that the primary's replica responds. */
     void probePrimary();
 
-    /** Returns true on a serving primary whose log is not full and whose epoch is not ending. */
+    /** Returns true if a client's command should be submitted now. The service's own entries need not wait for that. */
     boolean isAcceptingCommands();
 
     /**
@@ -38,7 +38,7 @@ public interface Replica {
      * and a confirmed action.
      *
      * @param command not empty, and its first byte is not 0
-     * @return the op-number, or {@link #REJECTED} unless {@link #isAcceptingCommands}
+     * @return the op-number, or {@link #REJECTED} unless this is a serving primary whose log is not full and whose epoch is not ending
      */
     long submit(byte[] command);
 

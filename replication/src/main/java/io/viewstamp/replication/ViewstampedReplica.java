@@ -198,7 +198,7 @@ public final class ViewstampedReplica implements Replica {
         if (!LogEntries.isCommand(command)) {
             throw new IllegalArgumentException("a command must not be empty or start with a zero byte");
         }
-        if (!isAcceptingCommands()) {
+        if (!(transitions.getRole() instanceof Primary primary && primary.canAppend())) {
             return REJECTED;
         }
         state.append(command);

@@ -89,6 +89,7 @@ class NormalOperationTest extends ScriptedGroupTest {
         group.holdRule = packet -> packet.from().equals("A");
         group.run(500);
         assertThat(a.replica.isAcceptingCommands()).isFalse();
+        group.submit(a, "expiry");
 
         group.holdRule = _ -> false;
         group.deliverHeld();
