@@ -19,7 +19,8 @@ The Java packages kept the prefix `io.viewstamp.testkit`, because the manual nam
 In one log, `ScenarioTest` alone took 260 s of its module's 334 s, so more forks could not shorten that module. Now modules, test classes
 and the small scenarios each run one task per 8 cores. Below 16 cores nothing changes.
 
-Two scenarios at a time on 4 cores took 247 s, for 482 s of summed test time. JUnit runs them on its worker thread pool, because a
+Four scenarios at a time took 88 s on a busy 32-core machine, and two at a time 247 s on 4 cores; one run each.
+JUnit runs them on its worker thread pool, because a
 `ForkJoinPool` adds a thread whenever a test waits for a future, and would exceed the limit.
 
 Maven starts a module only after the tests of its dependencies have passed. Building first and then testing all modules at once would
