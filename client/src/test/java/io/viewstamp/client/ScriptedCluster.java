@@ -228,7 +228,7 @@ final class ScriptedCluster implements Transport {
             return exchange;
         }
 
-        private Response.Builder answerAutomatically(Request request) {
+        private Response.Builder respondAutomatically(Request request) {
             Route known = ownRoute != null ? ownRoute : route;
             probeCount += request.hasLocatePrimary() ? 1 : 0;
             if (request.hasPing()) {
@@ -271,11 +271,11 @@ final class ScriptedCluster implements Transport {
                 return;
             }
             if (message instanceof Request request) {
-                Response.Builder answer = node.answerAutomatically(request);
-                if (answer == null) {
+                Response.Builder reply = node.respondAutomatically(request);
+                if (reply == null) {
                     node.inbox.add(new Exchange(request, this, loop));
                 } else {
-                    deliver(answer.setId(request.getId()).build());
+                    deliver(reply.setId(request.getId()).build());
                 }
             } else {
                 deliver(HelloReply.newBuilder()

@@ -22,7 +22,7 @@ final class ReadRounds {
     private long startedRound;
     private long roundAtLastTick;
     private boolean roundNeeded;
-    private boolean askingAll;
+    private boolean broadcasting;
 
     ReadRounds(ReplicaContext context, List<BackupProgress> backups) {
         this.context = context;
@@ -62,9 +62,9 @@ final class ReadRounds {
         boolean overdue = oldestRound <= roundAtLastTick;
         roundAtLastTick = startedRound;
         if (!overdue) {
-            askingAll = false;
-        } else if (!askingAll) {
-            askingAll = true;
+            broadcasting = false;
+        } else if (!broadcasting) {
+            broadcasting = true;
             backups.sort(Comparator.comparing(
                     backup -> backup.askedRound >= oldestRound && backup.confirmedRound < oldestRound));
             retryTimer.reset();
@@ -76,7 +76,7 @@ final class ReadRounds {
 
     private void sendRound() {
         var request = new ConfirmView(startedRound);
-        int missingCount = askingAll ? backups.size() : context.getQuorumSize() - 1;
+        int missingCount = broadcasting ? backups.size() : context.getQuorumSize() - 1;
         for (int index = 0; index < backups.size() && missingCount > 0; index++) {
             BackupProgress backup = backups.get(index);
             if (backup.isJoined() && backup.confirmedRound < startedRound) {

@@ -171,18 +171,18 @@ class ClientProtocolTest {
                 connection.sendRequest(cluster.createGet("large"));
             }
             assertThat(cluster.get("large")).hasSize(500_000);
-            Set<Long> answeredIds = new HashSet<>();
+            Set<Long> completedIds = new HashSet<>();
             int overloadedCount = 0;
             for (int index = 0; index < requestCount; index++) {
                 Response response = connection.readResponse();
-                answeredIds.add(response.getId());
+                completedIds.add(response.getId());
                 if (!response.hasRange()) {
                     assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
                     assertThat(response.getFailure().getRetryDelayMillis()).isPositive();
                     overloadedCount++;
                 }
             }
-            assertThat(answeredIds).hasSize(requestCount);
+            assertThat(completedIds).hasSize(requestCount);
             assertThat(overloadedCount).isBetween(1, requestCount - 1);
             assertThat(connection.call(createPing()).hasPing()).isTrue();
         }

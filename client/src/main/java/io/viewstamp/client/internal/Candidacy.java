@@ -108,7 +108,7 @@ final class Candidacy implements DefaultLeadership.Holder {
 
     void loseLeadership(LossReason reason) {
         if (leadership != null) {
-            leadership.lose(reason);
+            leadership.endLeadership(reason);
         }
     }
 

@@ -134,7 +134,7 @@ final class DefaultLeadership implements Leadership {
     }
 
     /** Ends the leadership from the loop. */
-    void lose(LossReason reason) {
+    void endLeadership(LossReason reason) {
         recordLoss(reason);
         reportLoss();
     }

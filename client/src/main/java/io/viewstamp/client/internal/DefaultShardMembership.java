@@ -156,14 +156,14 @@ final class DefaultShardMembership implements ShardMembership {
     /** Gives up a shard on which work cannot start. */
     void declineShard(ShardHolder holder) {
         if (info != null) {
-            holder.getOwnership().lose(LossReason.RESIGNED);
+            holder.getOwnership().endLeadership(LossReason.RESIGNED);
             return;
         }
         // At feature level 1 the set has no backoff, and is likely to grant the shard to this worker again.
         session.getContext()
                 .getRuntime()
                 .getLoop()
-                .schedule(() -> holder.getOwnership().lose(LossReason.RESIGNED), Durations.SECOND_NANOS);
+                .schedule(() -> holder.getOwnership().endLeadership(LossReason.RESIGNED), Durations.SECOND_NANOS);
     }
 
     /** Ends a grant whose work has stopped, and fires {@code released} when the cluster has confirmed that. */
@@ -240,7 +240,7 @@ final class DefaultShardMembership implements ShardMembership {
         }
         if (holder != null
                 && (grant.getReleaseRequested() || holder.getOwnership().getToken() != token)) {
-            holder.getOwnership().lose(LossReason.RELEASE_REQUESTED);
+            holder.getOwnership().endLeadership(LossReason.RELEASE_REQUESTED);
         }
         if (grant.getReleaseRequested() && undeliveredTokens.remove(shard) != null) {
             resignShard(
@@ -264,7 +264,7 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     void loseShards(LossReason reason) {
-        holders.values().forEach(holder -> holder.getOwnership().lose(reason));
+        holders.values().forEach(holder -> holder.getOwnership().endLeadership(reason));
     }
 
     private void sendJoin() {

@@ -125,7 +125,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
                 .filter(predecessor -> predecessor.membership.isSameWorker(membership))
                 .toList();
         // This grant proves that theirs have ended, although their session's timer may not have run yet.
-        predecessors.forEach(predecessor -> predecessor.ownership.lose(LossReason.DEADLINE_PASSED));
+        predecessors.forEach(predecessor -> predecessor.ownership.endLeadership(LossReason.DEADLINE_PASSED));
         Signal.allOf(predecessors.stream().map(ShardHolder::getStopped).toList())
                 .addListener(failure -> {
                     boolean isBlocked = predecessors.stream().anyMatch(predecessor -> !predecessor.finished.hasFired())

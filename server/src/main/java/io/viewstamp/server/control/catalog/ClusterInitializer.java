@@ -117,14 +117,14 @@ public final class ClusterInitializer {
                 .thenCombine(seedReplies, (fromEndpoints, fromSeeds) -> {
                     List<ProbeReply> replies = new ArrayList<>(fromEndpoints);
                     fromSeeds.forEach(reply -> reply.ifPresent(replies::add));
-                    List<String> silentSeeds = IntStream.range(0, seeds.size())
+                    List<String> unresponsiveSeeds = IntStream.range(0, seeds.size())
                             .filter(index -> fromSeeds.get(index).isEmpty())
                             .mapToObj(seeds::get)
                             .toList();
-                    if (!silentSeeds.isEmpty() && 2 * silentSeeds.size() >= seeds.size()) {
+                    if (!unresponsiveSeeds.isEmpty() && 2 * unresponsiveSeeds.size() >= seeds.size()) {
                         throw new ControlException(
                                 FailureCode.UNAVAILABLE,
-                                "init waits for a majority of the seeds; no reply from " + silentSeeds);
+                                "init waits for a majority of the seeds; no reply from " + unresponsiveSeeds);
                     }
                     return replies;
                 })

@@ -152,14 +152,14 @@ final class ForcedRecovery {
                         replica.getOpNumber(),
                         replica.getInfo()));
             }
-            List<String> silentMembers = group.members().stream()
+            List<String> unresponsiveMembers = group.members().stream()
                     .filter(node ->
                             !survey.hasReplied(node) && context.getNodeNames().contains(node))
                     .toList();
-            if (survivors.isEmpty() && !silentMembers.isEmpty()) {
+            if (survivors.isEmpty() && !unresponsiveMembers.isEmpty()) {
                 throw new ControlException(
                         FailureCode.FAILED_PRECONDITION,
-                        "no reachable node has data of namespace " + group.namespace() + ", but " + silentMembers
+                        "no reachable node has data of namespace " + group.namespace() + ", but " + unresponsiveMembers
                                 + " may; restart one of them, or remove them all to continue with an empty namespace");
             }
             return survivors.stream().findFirst();
