@@ -160,7 +160,7 @@ final class Candidacy implements DefaultLeadership.Holder {
                 .setElection(election)
                 .setSession(session.getReference())
                 .setValue(value);
-        session.executeUntilAnswered(
+        session.executeUntilResponse(
                 Command.newBuilder().setCampaign(request).build(),
                 this::onCampaignResult,
                 failure -> {

@@ -263,12 +263,12 @@ final class DefaultSession implements Session {
     }
 
     /** Executes an idempotent command without a deadline, repeating it while its outcome is unknown. */
-    void executeUntilAnswered(Command command, Consumer<CommandResult> onResult, Consumer<Failure> onFailure) {
-        executeUntilAnswered(command, onResult, onFailure, onFailure);
+    void executeUntilResponse(Command command, Consumer<CommandResult> onResult, Consumer<Failure> onFailure) {
+        executeUntilResponse(command, onResult, onFailure, onFailure);
     }
 
     /** @param onRepetitionFailure replaces {@code onFailure} once an earlier execution may have taken effect */
-    void executeUntilAnswered(
+    void executeUntilResponse(
             Command command,
             Consumer<CommandResult> onResult,
             Consumer<Failure> onFailure,
@@ -284,7 +284,7 @@ final class DefaultSession implements Session {
         }
         Completion completion = Completion.of(response -> onResult.accept(response.getWrite()), failure -> {
             if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
-                context.runOnLoop(() -> executeUntilAnswered(command, onResult, onRepetitionFailure));
+                context.runOnLoop(() -> executeUntilResponse(command, onResult, onRepetitionFailure));
                 return;
             }
             if (isSessionGone(failure)) {
@@ -306,7 +306,7 @@ final class DefaultSession implements Session {
             ended.addListener(released::fire);
             return;
         }
-        executeUntilAnswered(
+        executeUntilResponse(
                 command,
                 result -> {
                     onRevision.accept(result.getRevision());

@@ -279,7 +279,7 @@ final class DefaultShardMembership implements ShardMembership {
             // This join may take effect although it is never answered, so no later one counts as the first.
             setIncarnation(session.getReference().getGeneration());
         }
-        session.executeUntilAnswered(
+        session.executeUntilResponse(
                 Command.newBuilder()
                         .setJoinShardSet(join.toBuilder().setIncarnation(incarnation))
                         .build(),
@@ -370,7 +370,7 @@ final class DefaultShardMembership implements ShardMembership {
             ClearStuckMemberRequest.Builder request =
                     ClearStuckMemberRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
             // A refusal leaves the member without new shards, which is safe and visible in the set's status.
-            session.executeUntilAnswered(
+            session.executeUntilResponse(
                     Command.newBuilder().setClearStuckMember(request).build(), result -> {}, failure -> {});
         }
     }

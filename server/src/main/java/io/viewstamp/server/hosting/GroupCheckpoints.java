@@ -53,7 +53,7 @@ final class GroupCheckpoints implements Checkpoints {
     }
 
     /** Starts a checkpoint or rewrites the group's records, if either is due. */
-    void maintain(Replica replica, GroupService service) {
+    void checkpointIfDue(Replica replica, GroupService service) {
         if (writing || service.equals(awaitedService)) {
             return;
         }

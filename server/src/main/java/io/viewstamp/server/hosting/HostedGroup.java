@@ -354,7 +354,7 @@ final class HostedGroup implements ReplicaHost {
                 return;
             }
             state.getService().tick();
-            checkpoints.maintain(running, state.getService());
+            checkpoints.checkpointIfDue(running, state.getService());
             replicaLoop.getHistoryBudget().addGroup(state.getService().getHistoryBytes());
         });
         resumeParkedRequests();
