@@ -66,6 +66,20 @@ public record NodeOptions(
                 level);
     }
 
+    public NodeOptions withMaxPeerQueueBytes(int bytes) {
+        return new NodeOptions(
+                namespace,
+                minCheckpointLogBytes,
+                maxConcurrentCheckpoints,
+                bulkBytesPerSecond,
+                bytes,
+                maxOpenRequests,
+                maxParkMillis,
+                historyBudgetBytes,
+                spreadConnectionCount,
+                featureLevel);
+    }
+
     public NodeOptions withSpreadConnectionCount(int count) {
         return new NodeOptions(
                 namespace,

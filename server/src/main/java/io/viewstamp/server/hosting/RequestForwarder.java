@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * and the client sends it again.
  */
 final class RequestForwarder {
-    /** Only for a primary that is stuck; a view change or a reconnection in either direction ends the wait sooner. */
+    /** Only for a primary that is stuck; a view change, a reconnection or a reported loss ends the wait sooner. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);

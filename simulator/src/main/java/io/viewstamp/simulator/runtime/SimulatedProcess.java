@@ -83,14 +83,6 @@ public final class SimulatedProcess {
         }
     }
 
-    /** Resets the connections that this process has opened to {@code remoteHost}. */
-    public void resetConnectionsTo(String remoteHost) {
-        listSockets().stream()
-                .filter(socket ->
-                        socket.isInitiator() && socket.getRemoteAddress().equals(remoteHost))
-                .forEach(Socket::reset);
-    }
-
     /** Delays what the process sends to {@code remoteHosts} on its current connections, even beyond its own end. */
     public void stallConnections(List<String> remoteHosts, int percent, long durationNanos) {
         for (Socket socket : listSockets()) {

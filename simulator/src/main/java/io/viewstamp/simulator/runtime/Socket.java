@@ -201,10 +201,6 @@ final class Socket implements Connection {
         stallEndNanos = Math.max(stallEndNanos, scheduler.getNowNanos() + durationNanos);
     }
 
-    boolean isInitiator() {
-        return initiator;
-    }
-
     void reset() {
         for (Socket end : List.of(this, getPeer())) {
             end.inFlight.clear();

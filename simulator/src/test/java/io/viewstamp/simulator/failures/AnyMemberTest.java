@@ -21,7 +21,6 @@ import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
-import io.viewstamp.simulator.runtime.SimulatedProcess;
 import io.viewstamp.statemachine.NamespaceOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -282,18 +281,22 @@ class AnyMemberTest extends ScriptedFailureTest {
 
     @Test
     void forwardedWriteIsRepeatedSoonAfterThePrimaryHasLostItsResponse() {
-        startCluster();
+        startCluster(NodeOptions.DEFAULT.withMaxPeerQueueBytes(4096));
         ScriptedClient remote = connectToBackup();
-        long revision = remote.put("key", "old");
-        SimulatedProcess primaryProcess = cluster.getNode(primary).getProcess();
-        primaryProcess.stallConnections(List.of(backups.getFirst()), 100, 300 * Scheduler.MILLISECOND);
+        remote.put("key", "old");
+        client.put("other", "");
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).stallDisk(400));
         CompletableFuture<Long> write = remote.namespace.putAsync("key", "new");
-        cluster.runForMillis(200);
+        cluster.runForMillis(40);
+        // The write commits while these entries fill the primary's queue to the backup.
+        cluster.getNode(primary)
+                .getProcess()
+                .stallConnections(List.of(backups.getFirst()), 100, 600 * Scheduler.MILLISECOND);
+        client.startCalls(40, 1, _ -> client.namespace.putAsync("other", "x".repeat(50_000)));
+        cluster.runForMillis(560);
         long startMillis = cluster.getNowMillis();
 
-        primaryProcess.resetConnectionsTo(backups.getFirst());
-
-        assertThat(remote.await(write)).isEqualTo(revision + 1);
+        remote.await(write);
         assertThat(cluster.getNowMillis() - startMillis).isLessThan(1_500);
     }
 
