@@ -52,9 +52,6 @@ public interface ReplicaHost {
     /** The epoch, view or status changed. The host may call the replica's getters from here. */
     void onStatusChanged();
 
-    /** The epoch, view, mode or crash vector may have changed. Called before any message that reveals it is sent. */
-    default void onMetadataChanged() {}
-
     /** A later incarnation of this member exists. The replica is durably recovering; the process should exit. */
     void onSuperseded();
 

@@ -144,7 +144,6 @@ final class ReplicaState {
     /** Schedules a write of the metadata. No message leaves until it is durable. */
     void persist() {
         metadataChanged = true;
-        host.onMetadataChanged();
         host.requestFlush();
     }
 

@@ -107,10 +107,8 @@ public final class NodeInstance {
                 this::callControlPlane,
                 supervisor::onExitRequired);
         AtomicLong nodeHistoryBytes = new AtomicLong();
-        AtomicLong metadataVersion = new AtomicLong(runtime.createRandom().nextLong());
         for (Loop loop : transport.getReplicaLoops()) {
-            replicaLoops.add(new ReplicaLoop(
-                    loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes, metadataVersion));
+            replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes));
         }
         controlDurability = new DurabilityQueue(transport.getControlLoop());
         clientRates = new ClientRates(transport.getControlLoop(), clients::listClients);

@@ -115,7 +115,7 @@ final class GroupRequests implements CallerListener {
                 group.callLoadedService(service -> service.getHistoryPins()
                         .setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
-            case READ_ROUND, READ_ROUND_REPLY, BODY_NOT_SET -> {}
+            case BODY_NOT_SET -> {}
         }
     }
 

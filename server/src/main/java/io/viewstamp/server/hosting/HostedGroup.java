@@ -23,10 +23,8 @@ import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.storage.GroupStorage;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -61,8 +59,6 @@ final class HostedGroup implements ReplicaHost {
 
     /** The nodes that this replica has exchanged messages with; a learner is in no configuration. */
     private final Set<String> contacts = new HashSet<>();
-
-    private final Map<String, ViewConfirmation> confirmationsByBackup = new HashMap<>();
 
     /** Null before the start, after a failure and after the deletion. */
     private @Nullable Replica replica;
@@ -176,8 +172,6 @@ final class HostedGroup implements ReplicaHost {
         replica = null;
         state.clear();
         contacts.clear();
-        confirmationsByBackup.clear();
-        replicaLoop.getReadRounds().revokeConfirmations();
         if (closing != null) {
             try {
                 closing.close();
@@ -303,14 +297,6 @@ final class HostedGroup implements ReplicaHost {
             return;
         }
         contacts.add(sender);
-        if (envelope.message() instanceof Message.ConfirmViewOk(long round)
-                && context.transport().getFeatureLevel(sender) > FeatureLevel.INITIAL) {
-            getViewConfirmation(sender).onReply(envelope, round);
-        }
-        deliverMessage(sender, envelope);
-    }
-
-    private void deliverMessage(String sender, Envelope envelope) {
         callReplica(running -> running.onMessage(sender, envelope));
         resumeParkedRequests();
     }
@@ -523,26 +509,6 @@ final class HostedGroup implements ReplicaHost {
 
     @Override
     public void send(String node, Envelope envelope) {
-        if (envelope.message() instanceof Message.ConfirmView(long round)) {
-            getViewConfirmation(node).requestConfirmation(envelope, round);
-        } else {
-            transmitMessage(node, envelope);
-        }
-    }
-
-    private ViewConfirmation getViewConfirmation(String backup) {
-        ViewConfirmation confirmation = confirmationsByBackup.get(backup);
-        if (confirmation == null) {
-            confirmation = new ViewConfirmation(
-                    replicaLoop.getReadRounds().getPeerRounds(backup),
-                    request -> transmitMessage(backup, request),
-                    reply -> deliverMessage(backup, reply));
-            confirmationsByBackup.put(backup, confirmation);
-        }
-        return confirmation;
-    }
-
-    private void transmitMessage(String node, Envelope envelope) {
         contacts.add(node);
         context.transport().sendReplicationMessage(loop, node, groupId, envelope);
     }
@@ -606,11 +572,6 @@ final class HostedGroup implements ReplicaHost {
         }
         statusChanged = true;
         requestFlush();
-    }
-
-    @Override
-    public void onMetadataChanged() {
-        replicaLoop.getReadRounds().revokeConfirmations();
     }
 
     @Override

@@ -44,7 +44,6 @@ public final class ReplicaLoop {
     private final Loop loop;
     private final HostingContext context;
     private final DurabilityQueue durability;
-    private final SharedReadRounds readRounds;
     private final RequestLimit requestLimit;
     private final HistoryBudget historyBudget;
     private final DownloadScheduler downloads;
@@ -66,12 +65,10 @@ public final class ReplicaLoop {
     private volatile long lastTickDelayNanos;
     private volatile long nextWatchdogNanos;
 
-    public ReplicaLoop(
-            Loop loop, int loopCount, HostingContext context, AtomicLong nodeHistoryBytes, AtomicLong metadataVersion) {
+    public ReplicaLoop(Loop loop, int loopCount, HostingContext context, AtomicLong nodeHistoryBytes) {
         this.loop = loop;
         this.context = context;
         this.durability = new DurabilityQueue(loop);
-        this.readRounds = new SharedReadRounds(loop, context.transport(), metadataVersion);
         this.requestLimit = new RequestLimit(context.options().maxOpenRequests());
         this.downloads = new DownloadScheduler(context.options().bulkBytesPerSecond());
         this.historyBudget = new HistoryBudget(
@@ -96,10 +93,6 @@ public final class ReplicaLoop {
 
     HistoryBudget getHistoryBudget() {
         return historyBudget;
-    }
-
-    SharedReadRounds getReadRounds() {
-        return readRounds;
     }
 
     DownloadScheduler getDownloads() {
@@ -204,7 +197,6 @@ public final class ReplicaLoop {
         for (HostedGroup group : groups.values()) {
             group.tick();
         }
-        readRounds.tick();
         historyBudget.updateLimits(context.budget().getHistoryLimitBytes());
         startNextLoader();
         if (++tickCount % TICKS_PER_KEEPALIVE == 0) {
@@ -276,7 +268,6 @@ public final class ReplicaLoop {
     }
 
     public void onPeerConnected(String node) {
-        readRounds.getPeerRounds(node).endGeneration();
         groups.values().forEach(group -> group.onPeerConnected(node));
     }
 
@@ -291,14 +282,6 @@ public final class ReplicaLoop {
     }
 
     public void onServingMessage(String sender, long groupId, ServingMessage message) {
-        if (message.hasReadRound()) {
-            readRounds.onRequest(sender, groupId, message.getReadRound());
-            return;
-        }
-        if (message.hasReadRoundReply()) {
-            readRounds.onReply(sender, message.getReadRoundReply());
-            return;
-        }
         HostedGroup group = groups.get(groupId);
         if (group != null) {
             group.getRequests().onServingMessage(sender, message);

@@ -67,23 +67,13 @@ final class PeerConnections {
     }
 
     void sendServingMessage(String node, long groupId, ServingMessage message) {
-        encodeServingMessage(groupId, message);
-        getLink(node, Purpose.REPLICATION)
-                .send(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
-    }
-
-    void sendServingMessageIfSupported(String node, long groupId, ServingMessage message) {
-        encodeServingMessage(groupId, message);
-        getLink(node, Purpose.REPLICATION)
-                .sendIfSupported(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
-    }
-
-    private void encodeServingMessage(long groupId, ServingMessage message) {
         encodeBuffer
                 .clear()
                 .writeLong(groupId)
                 .writeByte(InboundPeer.SERVING_MESSAGE_MARKER)
                 .writeBytes(message.toByteArray());
+        getLink(node, Purpose.REPLICATION)
+                .send(encodeBuffer.array(), encodeBuffer.arrayOffset(), encodeBuffer.writerIndex());
     }
 
     void retryNow(String node) {

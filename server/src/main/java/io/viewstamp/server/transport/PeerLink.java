@@ -1,6 +1,5 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.server.runtime.ConnectionHandler.CloseCause;
@@ -48,7 +47,6 @@ final class PeerLink implements ChannelListener {
     private @Nullable Object retryTimer;
 
     private @Nullable FramedChannel channel;
-    private int featureLevel;
     private long sentFrameCount;
     private long acknowledgedFrameCount;
     private int unacknowledgedSweepCount;
@@ -77,15 +75,6 @@ final class PeerLink implements ChannelListener {
             droppedAtFullQueue = true;
         }
         drainQueue();
-    }
-
-    /** Drops the frame unless the link is connected to a node that is later than the first release. */
-    void sendIfSupported(byte[] buffer, int offset, int length) {
-        if (channel != null && featureLevel > FeatureLevel.INITIAL) {
-            send(buffer, offset, length);
-        } else {
-            keepConnected();
-        }
     }
 
     void keepConnected() {
@@ -164,7 +153,6 @@ final class PeerLink implements ChannelListener {
         cancelAttempts();
         retryTimer = null;
         channel = accepted;
-        featureLevel = FeatureLevel.negotiate(reply.getFeatureLevel());
         accepted.setListener(this);
         sentFrameCount = 0;
         acknowledgedFrameCount = 0;

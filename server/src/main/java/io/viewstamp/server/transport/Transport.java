@@ -176,11 +176,6 @@ public final class Transport {
         getConnections(loop).sendServingMessage(node, groupId, message);
     }
 
-    /** Called on the replica loop {@code loop}. Drops the message unless it has a connection with feature level 2. */
-    public void sendServingMessageIfSupported(Loop loop, String node, long groupId, ServingMessage message) {
-        getConnections(loop).sendServingMessageIfSupported(node, groupId, message);
-    }
-
     PeerConnections getConnections(Loop loop) {
         return peerConnections.get(loop.getIndex());
     }

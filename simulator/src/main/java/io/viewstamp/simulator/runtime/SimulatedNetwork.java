@@ -27,7 +27,6 @@ public final class SimulatedNetwork {
     private final Map<String, Port> portsByHost = new HashMap<>();
     private final Map<String, PacketQueue> packetQueuesByHost = new HashMap<>();
     private final Set<String> poweredOffHosts = new HashSet<>();
-    private final Set<String> hostsLosingReplication = new HashSet<>();
     private final Set<String> initialReleaseHosts = new HashSet<>();
 
     private record Port(List<SimulatedLoop> loops, Function<EventLoop, ConnectionHandler> handlerFactory) {}
@@ -108,15 +107,6 @@ public final class SimulatedNetwork {
 
     boolean isPowered(String host) {
         return !poweredOffHosts.contains(host);
-    }
-
-    /** From now on {@code target} receives no message of the replication protocol. Its connections stay open. */
-    public void dropReplicationMessages(String target) {
-        hostsLosingReplication.add(target);
-    }
-
-    boolean dropsReplicationMessages(String target) {
-        return hostsLosingReplication.contains(target);
     }
 
     int getSendBufferBytes() {

@@ -1,12 +1,8 @@
 package io.viewstamp.simulator.runtime;
 
-import io.viewstamp.protocol.Hello;
-import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.runtime.ConnectionHandler;
 import io.viewstamp.server.runtime.EventLoop;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +31,6 @@ final class Socket implements Connection {
     private SimulatedLoop loop;
 
     private boolean handshakeSent;
-    private byte @Nullable [] firstFrame;
     private @Nullable Socket peer;
     private @Nullable ConnectionHandler handler;
     private int maxFrameBytes = INITIAL_MAX_FRAME_BYTES;
@@ -97,25 +92,7 @@ final class Socket implements Connection {
         }
     }
 
-    private boolean isReplicationMessage(byte[] frame) {
-        if (!initiator || frame.length <= Long.BYTES || frame[Long.BYTES] < 0) {
-            return false;
-        }
-        try {
-            Hello hello = Hello.parseFrom(Objects.requireNonNull(firstFrame));
-            return hello.hasPeer() && hello.getPeer().getPurpose() != PeerHello.Purpose.CONTROL;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     private byte[] filterFrame(byte[] frame) {
-        if (firstFrame == null) {
-            firstFrame = frame;
-        } else if (network.dropsReplicationMessages(remoteHost) && isReplicationMessage(frame)) {
-            // A keepalive frame preserves the frame count that the receiver acknowledges.
-            return new byte[0];
-        }
         if (filter == null) {
             return frame;
         }
