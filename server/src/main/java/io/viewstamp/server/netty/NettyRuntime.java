@@ -23,9 +23,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -83,25 +81,6 @@ public final class NettyRuntime implements NodeRuntime, AutoCloseable {
                                 ended -> exitUnlessClosing("an event loop has terminated, cause=" + ended.cause()));
             }
         }
-        if (!Boolean.getBoolean("viewstamp.noCorePinning") && "Linux".equals(System.getProperty("os.name"))) {
-            startCorePinner();
-        }
-    }
-
-    private void startCorePinner() {
-        CorePinner pinner = new CorePinner(new LinuxThreads(), createRandom());
-        for (EventExecutor loop : replicaGroup) {
-            // Without /proc this task fails, and the loop is never pinned.
-            var _ = loop.submit(() -> {
-                pinner.addLoop(LinuxThreads.readCurrentThreadId());
-                return null;
-            });
-        }
-        ScheduledExecutorService executor =
-                Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(nodeName + "-pinner", true));
-        executors.add(executor);
-        var _ = executor.scheduleWithFixedDelay(
-                pinner::updatePins, CorePinner.INTERVAL_NANOS, CorePinner.INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     }
 
     /** After some errors Netty ends a loop or closes a listening socket, and the node would stay alive without it. */

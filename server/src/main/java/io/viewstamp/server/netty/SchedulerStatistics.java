@@ -13,14 +13,10 @@ record SchedulerStatistics(long runningNanos, long waitingNanos) {
     /** Returns {@link #ZERO} on a kernel that keeps no such statistics. */
     static SchedulerStatistics readForCurrentThread() {
         try {
-            return readFile(FILE);
+            String[] fields = Files.readString(FILE).split(" ", -1);
+            return new SchedulerStatistics(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
         } catch (IOException e) {
             return ZERO;
         }
-    }
-
-    static SchedulerStatistics readFile(Path file) throws IOException {
-        String[] fields = Files.readString(file).split(" ", -1);
-        return new SchedulerStatistics(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     }
 }
