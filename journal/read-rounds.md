@@ -54,3 +54,24 @@ f backups stay. The others are in bee5795, and 1ad0b53 removes them.
 
 **A wrong guess:** that read rounds are nearly half of the messages of `forlane`, as they are without batching. Leases remove only 11% of
 its segments, because a busy loop already sends the rounds of many reads in one write. The clients' connections carry most of the rest.
+
+## One round per peer
+
+2e173b2 let all primaries of a loop share one round per peer, and a later commit removed it again.
+
+The reply carried a version that changed with each run of the peer, and with the epoch, view or crash vector of any of its replicas. A backup's ordinary
+confirmation between two replies with equal versions, on one connection, still held at the second. The primary's node therefore reused it, and asked the backup itself
+after any change. The replication protocol needed no new message, and released nodes got none. At most two rounds were in flight per link. Reads on backups kept their own rounds,
+as they need each group's commit number. The design passed 3,000 simulator seeds and a rolling upgrade, and a scripted test caught a version that did not change.
+
+| Three nodes with one loop each, on 8-core VMs; three alternating runs or steps | Per group | Per peer |
+|---|---|---|
+| `capacity`, saturated on one core per node, 100 namespaces (thousands of ops/s) | 259, 276, 297 | 271, 289, 284 |
+| The same with 300 namespaces | 190, 204, 184 | 194, 165, 165 |
+| `capacity` at 160,000 ops/s (CPU µs per operation) | 20.0, 19.6, 19.7 | 19.0, 20.0, 20.2 |
+| [Separate clients](separate-clients.md) at 24,000 ops/s (CPU µs per operation) | 130, 130, 131 | 127, 126, 129 |
+| `capacity` at 15,000 ops/s on two VMs: packets that one node sends per operation | 0.70, 0.74, 0.72 | 0.60, 0.62, 0.62 |
+| The read p50 there (ms) | 4.7, 4.1, 4.2 | 4.7, 4.7, 4.4 |
+
+A prototype had gained 23%, which this did not reproduce. The rounds of all groups already share one write, and the groups still had to process their confirmations.
+The saving in packets came from the limit alone: with four rounds in flight it was 6%, and without a limit there was none. That did not justify a second proof of a view.
