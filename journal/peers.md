@@ -172,17 +172,19 @@ the machine's memory and steal time.
 
 | Cause | Evidence | Action |
 |---|---|---|
-| **Heap growth** | The maximum heap was half of the machine, and ZGC's first three collections start at 10%, 20% and 30% of it. While the heaps grew beyond their initial 4 GB, three steps had a p99 of 590 to 1,170 ms, between steps of 22 and 11 ms at about the same rate. The bisection never returns above a failed rate. On a machine of 125 GB those thresholds are 6, 12 and 19 GB, so the heap grows throughout the search. | A fixed, pre-touched heap of 4 GB. No later step exceeded 80 ms. |
+| **Heap growth** | The maximum heap was half of the machine, and ZGC's first three collections start at 10%, 20% and 30% of it. While the heaps grew beyond their initial 4 GB, three steps had a p99 of 590 to 1,170 ms, between steps of 22 and 11 ms at about the same rate. The bisection never returns above a failed rate. On a machine of 125 GB those thresholds are 6, 12 and 19 GB, so the heap grows throughout the search. | A fixed, pre-touched heap of 4 GB. |
 | **Steal time** | Three equal runs with 1, 54 and 65 s of steal time in 170 s reached 19,300, 13,900 and 7,200 ops/s. The result reported only the steal time of the best step, which was 0 in the second run too. | The search reports the highest steal time of a failed step. |
 | **A deep queue** | `FollowerZooKeeperServer.sync` calls `size()` on a linked queue of all pending syncs. Unpinned, the saturated rate was 54,000 ops/s twice with a limit of 1,000 outstanding requests, 66,000 and 61,000 with 4,000, 67,000 and 55,000 with 20,000, and 9,600 and 7,200 with 200,000. That is why the closed loop could serve less than the open one. | A limit of 4,000 |
 | Snapshots | Each server wrote one about every 15 s, and most failed steps of one run had one. The gain was not measured by itself. | `snapCount` of 1,000,000 |
 
 | `--warm-up 40s --duration 4s`, on one VM | ops/s at p99 10 ms | Saturated |
 |---|---|---|
-| The former options | 4,900 | 20,000 |
+| The former options | 4,900; 11,500 | 20,000; 15,300 |
 | The present ones, with at most 0.1 stolen cores | 20,700; 22,700; 19,100; 18,900; 19,800 | 45,600; 45,400; 40,800; 43,300; 60,400 |
+| The present ones, with 0.2 to 0.8 stolen cores | 8,900 | 39,300 |
 
-The run at 4,900 reproduces the fourth comparison: its first two rates failed, and every later step had a p99 of 2 to 4 ms.
+The run at 4,900 reproduces the fourth comparison: its first two rates failed while the heaps grew by 1.5 GB, and every later step had a p99 of 2 to 4 ms.
 
 **What failed.** G1 with a pause goal of 8 ms gave 6,400 ops/s. Without pinning, the scheduler decided the p99: 18,300 and 13,500. With one core per server, the p99 is
 near 10 ms over a wide range of rates, so steps of 2 s gave 17,900 to 26,900 even with a fixed heap; use steps of 4 s.
+`maxCommitBatchSize=100` gave 26,500, 20,700 and 21,700, and a fourth run had failed at 17,200 when it was last read, so no gain is established.
