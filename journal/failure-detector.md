@@ -16,7 +16,7 @@ promise. Deriving the rate from the descriptors was rejected: during a view chan
 and a sender that slows down first would be suspected.
 
 The timeout is max(400 ms, interval + 1.5 × the recent peak delay). The peak covers the peer's heartbeats and this node's
-own timer, and halves every 30 s, or sooner after a node's start ([serving-path.md](serving-path.md#detection)). A phi-accrual estimate from mean and variance was rejected because pauses are rare
+own timer, and halves every 30 s. A phi-accrual estimate from mean and variance was rejected because pauses are rare
 outliers. Delays above 1 s are outages and are not learned. A sync is reported as stalled after 2 s, an event loop after 1 s.
 
 **Measured** on a simulated clock (`FailureDetectorTest`): a paused primary fails after 290-410 ms; ten minutes of random

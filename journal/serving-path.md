@@ -71,7 +71,7 @@ backup waits for a response, it probes the node's control loop.
 - **A peak from a node's first 30 s halves every 5 s instead of 30.** A view change needs both backups, and one that had restarted half a minute earlier
   waited for the heartbeat timeout. The second suspicion of a paused primary came after about 0.3-0.55 s in six runs, and after 0.13-0.18 s in three
   with the shorter half-life. The table below has the latencies. With 5 s for every peak, `mass-view-change` had two needless view changes.
-  The limit to the start had none in one run; its effect on the table is not measured.
+  The limit to the start had none in one run; it was later [replaced](client-policy.md#what-remains).
 
 ## Sessions
 
@@ -103,9 +103,8 @@ rotated between them in three rounds. Figures are p99 over 5 s, in ms. No run fa
 
 The last three show no gain and were removed. In the run whose logs were read, the new view started 80-170 ms after the signal.
 
-**Spread is the best policy here, and is not the default yet.** It was a prototype in which each client prefers a random member, so a
-failure moves a third of the clients. Its capacity, its cost when a backup fails, and its behavior with released nodes were not measured.
-Forwarded requests are not charged to the primary's buffer budget either.
+**Spread is the best policy here.** It was a prototype in which each client prefers a random member, so a failure moves a third of
+the clients. [client-policy.md](client-policy.md) has the policy that was built from it.
 
 ### 60 machines
 
