@@ -41,6 +41,9 @@ About 1.25 sends per operation do not depend on the interval. That matches the c
 | Ticks | 4% |
 | Checkpoints | 1% |
 
+That profile precedes the changes below. The last one, with one loop, spaced syncs and the two designs that were then removed, had 26% in `sendto`, 5.5% in
+`recvfrom`, 10% in executing writes and 11.5% in the WAL.
+
 The roofline, a skeleton with the same messages and syncs, needs 57 µs with separate clients, on another machine. That is already above the target, and a node
 here needs about 100. The loops spend over 40 µs per operation in user mode, against 8-11 under `capacity` on the same VMs, and no Java
 method has over 1.5% of the samples. Cache misses are the probable cause; they were not counted.
