@@ -1,5 +1,6 @@
 package io.viewstamp.server;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.api.ControlPlane;
@@ -12,6 +13,7 @@ import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.frontend.ClientRates;
 import io.viewstamp.server.frontend.ClientRegistry;
 import io.viewstamp.server.frontend.ClientSession;
+import io.viewstamp.server.frontend.GetDispatcher;
 import io.viewstamp.server.frontend.StalledLoopMonitor;
 import io.viewstamp.server.hosting.DurabilityQueue;
 import io.viewstamp.server.hosting.HostingContext;
@@ -58,6 +60,8 @@ public final class NodeInstance {
     private final DurabilityQueue controlDurability;
     private final ClientRegistry clients = new ClientRegistry();
     private final ClientRates clientRates;
+    private final List<GetDispatcher> getDispatchers;
+    private final List<GetDispatcher> levelOneGetDispatchers;
     private final LocalDataPlane dataPlane;
     private final List<Consumer<ControlPlane>> callsBeforeStart = new ArrayList<>();
     private @Nullable ControlPlane controlPlane;
@@ -110,6 +114,8 @@ public final class NodeInstance {
         for (Loop loop : transport.getReplicaLoops()) {
             replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes));
         }
+        getDispatchers = createGetDispatchers(FeatureLevel.CURRENT);
+        levelOneGetDispatchers = createGetDispatchers(FeatureLevel.INITIAL);
         controlDurability = new DurabilityQueue(transport.getControlLoop());
         clientRates = new ClientRates(transport.getControlLoop(), clients::listClients);
         dataPlane = new LocalDataPlane(
@@ -119,6 +125,12 @@ public final class NodeInstance {
                 controlDurability,
                 clientRates::getBusiestClients,
                 clients::announceAddressChange);
+    }
+
+    private List<GetDispatcher> createGetDispatchers(int featureLevel) {
+        return replicaLoops.stream()
+                .map(loop -> new GetDispatcher(loop, replicaLoops, transport, featureLevel))
+                .toList();
     }
 
     private ControlPlane getControlPlane() {
@@ -284,8 +296,15 @@ public final class NodeInstance {
         @Override
         public ChannelListener onClientConnected(
                 FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel) {
-            ClientSession session =
-                    new ClientSession(channel, principal, reportedClusterId, featureLevel, context, replicaLoops);
+            ClientSession session = new ClientSession(
+                    channel,
+                    principal,
+                    reportedClusterId,
+                    featureLevel,
+                    context,
+                    replicaLoops,
+                    (featureLevel > FeatureLevel.INITIAL ? getDispatchers : levelOneGetDispatchers)
+                            .get(channel.getLoop().getIndex()));
             clients.addClient(session);
             channel.addCloseAction(() -> clients.removeClient(session));
             long nowNanos = channel.getLoop().getNanoTime();

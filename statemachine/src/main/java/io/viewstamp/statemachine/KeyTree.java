@@ -210,20 +210,30 @@ final class KeyTree {
     }
 
     byte @Nullable [] get(byte[] key) {
-        int slot = getCacheSlot(key);
+        return get(key, 0, key.length);
+    }
+
+    /** Returns the record of the key from {@code start} to {@code end} of {@code buffer}. */
+    byte @Nullable [] get(byte[] buffer, int start, int end) {
+        int slot = getCacheSlot(buffer, start, end);
         byte[] cached = lookupCache[slot];
-        if (cached != null && Records.compareToKey(cached, key) == 0) {
+        if (cached != null
+                && Arrays.equals(cached, Records.HEADER_BYTES, Records.getKeyEnd(cached), buffer, start, end)) {
             return cached;
         }
-        byte[] record = searchRecord(key);
+        byte[] record = searchRecord(Arrays.copyOfRange(buffer, start, end));
         if (record != null) {
             lookupCache[slot] = record;
         }
         return record;
     }
 
-    private int getCacheSlot(byte[] key) {
-        return HashCommon.mix(Arrays.hashCode(key)) & (lookupCache.length - 1);
+    private int getCacheSlot(byte[] buffer, int start, int end) {
+        int hash = 1;
+        for (int index = start; index < end; index++) {
+            hash = 31 * hash + buffer[index];
+        }
+        return HashCommon.mix(hash) & (lookupCache.length - 1);
     }
 
     private byte @Nullable [] searchRecord(byte[] key) {
@@ -242,7 +252,7 @@ final class KeyTree {
         if (root.recordCount > lookupCache.length && lookupCache.length < MAX_CACHE_SLOT_COUNT) {
             lookupCache = new byte[lookupCache.length * 2][];
         }
-        lookupCache[getCacheSlot(key)] = null;
+        lookupCache[getCacheSlot(key, 0, key.length)] = null;
         if (root.size == NODE_CAPACITY) {
             root = createParent(List.of(root));
             splitChild(root, 0);
@@ -291,7 +301,7 @@ final class KeyTree {
     void remove(byte[] key) {
         root = makeMutable(root);
         remove(root, key);
-        lookupCache[getCacheSlot(key)] = null;
+        lookupCache[getCacheSlot(key, 0, key.length)] = null;
         while (!root.isLeaf() && root.size == 1) {
             root = root.children[0];
         }

@@ -10,6 +10,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
@@ -93,8 +94,8 @@ final class Reads {
             return;
         }
         UnconfirmedRequest confirmed = unconfirmedRequests.remove();
-        if (confirmed.request() instanceof ClientRequest.Get get) {
-            answerGet(get, confirmed.caller());
+        if (!(confirmed.request() instanceof ClientRequest.General)) {
+            answerGets(confirmed.request(), confirmed.caller());
             return;
         }
         Request request = confirmed.request().toMessage();
@@ -126,15 +127,29 @@ final class Reads {
         };
     }
 
-    private void answerGet(ClientRequest.Get get, Caller caller) {
+    private void answerGets(ClientRequest request, Caller caller) {
         try {
             state.checkActive();
-            byte[] record = state.keys.tree.get(get.key());
-            caller.send(new GetResponse(
-                    get.id(), state.keys.getRevision(), record == null ? null : Records.toImmutable(record)));
         } catch (RequestException exception) {
-            caller.sendFailure(get.id(), exception.getFailure());
+            caller.sendFailure(request.id(), exception.getFailure());
+            return;
         }
+        if (request instanceof GetBatch batch) {
+            caller.send(readRecords(batch));
+        } else {
+            GetBatch batch = new GetBatch();
+            int index = batch.addGet((ClientRequest.Get) request);
+            caller.send(readRecords(batch).createResponse(index, request.id()));
+        }
+    }
+
+    private GetBatch.Result readRecords(GetBatch batch) {
+        for (int index = 0; index < batch.getSize(); index++) {
+            batch.setRecord(
+                    index,
+                    state.keys.tree.get(batch.getKeyBytes(), batch.getKeyOffset(index), batch.getKeyOffset(index + 1)));
+        }
+        return batch.createResult(state.keys.getRevision());
     }
 
     private void answerRead(UnconfirmedRequest read) {

@@ -1,34 +1,28 @@
 package io.viewstamp.statemachine;
 
+import static io.viewstamp.statemachine.codec.RecordLayout.CHARS;
+import static io.viewstamp.statemachine.codec.RecordLayout.CREATE_REVISION_OFFSET;
+import static io.viewstamp.statemachine.codec.RecordLayout.KEY_LENGTH_OFFSET;
+import static io.viewstamp.statemachine.codec.RecordLayout.LONGS;
+import static io.viewstamp.statemachine.codec.RecordLayout.MAX_MUTABLE_BYTES;
+import static io.viewstamp.statemachine.codec.RecordLayout.MOD_REVISION_OFFSET;
+import static io.viewstamp.statemachine.codec.RecordLayout.SESSION_ID_OFFSET;
+import static io.viewstamp.statemachine.codec.RecordLayout.VERSION_OFFSET;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.viewstamp.protocol.KeyValue;
-import io.viewstamp.statemachine.codec.FieldWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.viewstamp.statemachine.codec.RecordLayout;
 import java.util.Arrays;
 
 /**
- * The layout of one version of a key as a single array: four 8-byte fields, a 2-byte key length, the key and the
- * value. One array costs one object header and one cache miss per comparison. Snapshots contain these arrays, so a
- * change of the layout needs a new snapshot version.
+ * Creates and reads the versions of keys, each an array in the {@link RecordLayout}.
  *
  * <p>A put may {@link #overwrite} a small current record, except for its key. Whatever outlives the next change of the
- * key store must therefore come from {@link #toImmutable}, {@link #toKeyValue} or {@link #getKey}.
+ * key store must therefore come from {@link #toKeyValue} or {@link #getKey}.
  */
 final class Records {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int CREATE_REVISION_OFFSET = 0;
-    private static final int MOD_REVISION_OFFSET = 8;
-    private static final int VERSION_OFFSET = 16;
-    private static final int SESSION_ID_OFFSET = 24;
-    private static final int KEY_LENGTH_OFFSET = 32;
-    static final int HEADER_BYTES = 34;
-
-    /** Reads copy such a record; a larger one is immutable, and shared with responses. */
-    private static final int MAX_MUTABLE_BYTES = 1024;
+    static final int HEADER_BYTES = RecordLayout.HEADER_BYTES;
 
     private Records() {}
 
@@ -130,7 +124,7 @@ final class Records {
     }
 
     static KeyValue toKeyValue(byte[] source, boolean withValue) {
-        byte[] record = withValue ? toImmutable(source) : source;
+        byte[] record = withValue && source.length <= MAX_MUTABLE_BYTES ? source.clone() : source;
         return KeyValue.newBuilder()
                 .setKey(getKey(record))
                 .setValue(withValue ? getValue(record) : ByteString.EMPTY)
@@ -139,37 +133,5 @@ final class Records {
                 .setVersion(getVersion(record))
                 .setSessionId(getSessionId(record))
                 .build();
-    }
-
-    static byte[] toImmutable(byte[] record) {
-        return record.length <= MAX_MUTABLE_BYTES ? record.clone() : record;
-    }
-
-    static int computeKeyValueSize(byte[] record) {
-        int keyEnd = getKeyEnd(record);
-        return FieldWriter.computeDelimitedSize(KeyValue.KEY_FIELD_NUMBER, keyEnd - HEADER_BYTES)
-                + (keyEnd == record.length
-                        ? 0
-                        : FieldWriter.computeDelimitedSize(KeyValue.VALUE_FIELD_NUMBER, record.length - keyEnd))
-                + FieldWriter.computeVarintSize(KeyValue.CREATE_REVISION_FIELD_NUMBER, getCreateRevision(record))
-                + FieldWriter.computeVarintSize(KeyValue.MOD_REVISION_FIELD_NUMBER, getModRevision(record))
-                + FieldWriter.computeVarintSize(KeyValue.VERSION_FIELD_NUMBER, getVersion(record))
-                + FieldWriter.computeVarintSize(KeyValue.SESSION_ID_FIELD_NUMBER, getSessionId(record));
-    }
-
-    /** Writes the fields of a {@link KeyValue}, and returns the offset after them. */
-    static int writeKeyValue(byte[] record, byte[] buffer, int startOffset) {
-        int keyEnd = getKeyEnd(record);
-        int offset = FieldWriter.writeBytes(
-                buffer, startOffset, KeyValue.KEY_FIELD_NUMBER, record, HEADER_BYTES, keyEnd - HEADER_BYTES);
-        if (keyEnd < record.length) {
-            offset = FieldWriter.writeBytes(
-                    buffer, offset, KeyValue.VALUE_FIELD_NUMBER, record, keyEnd, record.length - keyEnd);
-        }
-        offset = FieldWriter.writeVarint(
-                buffer, offset, KeyValue.CREATE_REVISION_FIELD_NUMBER, getCreateRevision(record));
-        offset = FieldWriter.writeVarint(buffer, offset, KeyValue.MOD_REVISION_FIELD_NUMBER, getModRevision(record));
-        offset = FieldWriter.writeVarint(buffer, offset, KeyValue.VERSION_FIELD_NUMBER, getVersion(record));
-        return FieldWriter.writeVarint(buffer, offset, KeyValue.SESSION_ID_FIELD_NUMBER, getSessionId(record));
     }
 }

@@ -37,17 +37,15 @@ final class RequestValidator {
 
     /** @throws RequestException if no state of the namespace could accept {@code request} */
     static void validate(ClientRequest request, Caller caller) {
-        if (request instanceof ClientRequest.Get get) {
-            validateKeyRange(get.key().length, 0);
-        } else if (request instanceof ClientRequest.Put put) {
+        if (request instanceof ClientRequest.Put put) {
             KeyWrite write = put.write();
             validateNumbers(write.clientId(), write.requestNumber(), write.lowestPendingNumber());
             if (write.fence() != null) {
                 validateElectionName(write.fence().getElection());
             }
             validateKeyAndValue(write.key().length, write.value());
-        } else {
-            validateMessage(request.toMessage(), caller);
+        } else if (request instanceof ClientRequest.General general) {
+            validateMessage(general.message(), caller);
         }
     }
 

@@ -14,6 +14,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.ClientResponse;
+import io.viewstamp.statemachine.codec.GetBatch;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.codec.LogEntries;
@@ -116,6 +117,8 @@ class FlatCodecPropertyTest {
 
     @Test
     void getResponseHasTheBytesOfProtobuf() {
+        GetBatch batch = new GetBatch();
+        ClientRequest.Get get = new ClientRequest.Get(1, 1, 0, new byte[1]);
         for (int count = 0; count < REQUEST_COUNT; count++) {
             PutRequest.Builder put = requests.createPut(0);
             byte[] record = random.nextInt(8) == 0
@@ -135,9 +138,20 @@ class FlatCodecPropertyTest {
             if (record != null) {
                 expected.getRangeBuilder().addKeyValues(Records.toKeyValue(record, true));
             }
-            GetResponse response =
-                    new GetResponse(expected.getId(), expected.getRange().getRevision(), record);
-            response.addDelays(expected.getServerDelayMillis(), expected.getQueueDelayMillis());
+            batch.reset(1, 1);
+            for (int index = random.nextInt(3); index > 0; index--) {
+                batch.setRecord(batch.addGet(get), new byte[random.nextInt(2000)]);
+            }
+            int index = batch.addGet(get);
+            batch.setRecord(index, record);
+            GetBatch.Result result = batch.createResult(expected.getRange().getRevision());
+            result.addDelays(expected.getServerDelayMillis(), expected.getQueueDelayMillis());
+            ClientResponse response = result.createResponse(index, expected.getId());
+            if (random.nextBoolean()) {
+                response = response.retain();
+                batch.reset(2, 1);
+                batch.setRecord(batch.addGet(get), new byte[1000]);
+            }
 
             assertThat(encodeResponse(response)).isEqualTo(expected.build().toByteArray());
         }

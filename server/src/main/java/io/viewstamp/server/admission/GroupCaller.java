@@ -79,8 +79,7 @@ public final class GroupCaller implements Caller {
                     request.id(), "the connection has its limit of " + MAX_STREAM_COUNT + " streams"));
             return null;
         }
-        // A forwarding member stands for many callers, and has kept each within its share.
-        if (!limit.hasCapacity(source.isForwardingMember() ? 0 : openWeight, GroupService.hasPriority(request))
+        if (!limit.hasCapacity(source.hasManyClients() ? 0 : openWeight, GroupService.hasPriority(request))
                 && !source.isNode()) {
             source.send(Failures.createOverloaded(request.id(), limit.describeRefusal()));
             return null;

@@ -36,8 +36,8 @@ public final class RequestLimit {
     public final class GroupShare {
         private long groupWeight;
 
-        /** @param callerWeight that of the caller's open requests */
-        boolean hasCapacity(long callerWeight, boolean priority) {
+        /** Returns true if a caller whose open requests have {@code callerWeight} may open another. */
+        public boolean hasCapacity(long callerWeight, boolean priority) {
             if (openWeight < maxWeight) {
                 return true;
             }
@@ -51,7 +51,7 @@ public final class RequestLimit {
                     && callerWeight * Math.min(busyCallerCount, MAX_SHARE_COUNT) < maxWeight;
         }
 
-        void onCallerWeightChanged(long oldWeight, long newWeight) {
+        public void onCallerWeightChanged(long oldWeight, long newWeight) {
             long addedWeight = newWeight - oldWeight;
             busyCallerCount += Long.signum(newWeight) - Long.signum(oldWeight);
             busyGroupCount += Long.signum(groupWeight + addedWeight) - Long.signum(groupWeight);
@@ -59,7 +59,11 @@ public final class RequestLimit {
             openWeight += addedWeight;
         }
 
-        String describeRefusal() {
+        public boolean isIdle() {
+            return groupWeight == 0;
+        }
+
+        public String describeRefusal() {
             return "the event loop has " + openWeight + " open requests, and a limit of " + maxWeight;
         }
     }

@@ -28,6 +28,14 @@ public abstract class RequestSource {
         return false;
     }
 
+    /** Returns true for a source that stands for many connections, and has kept each within its share. */
+    public boolean hasManyClients() {
+        return isForwardingMember();
+    }
+
+    /** The group has stopped, or this source has closed. */
+    public void onCallerRemoved(long groupId) {}
+
     /** Ends the connection because its client has violated the protocol. */
     public abstract void abort(String detail);
 

@@ -62,6 +62,7 @@ public final class ClientSession implements ChannelListener {
 
     private final RequestBuffer requests;
     private final ResponseBuffer responses;
+    private final GetDispatcher.Client gets;
 
     private final List<Runnable> withheldCredits = new ArrayList<>(0);
 
@@ -78,7 +79,8 @@ public final class ClientSession implements ChannelListener {
             long reportedClusterId,
             int featureLevel,
             HostingContext context,
-            List<ReplicaLoop> replicaLoops) {
+            List<ReplicaLoop> replicaLoops,
+            GetDispatcher getDispatcher) {
         this.channel = channel;
         this.clusterIdReported = reportedClusterId != 0;
         this.featureLevel = featureLevel;
@@ -91,6 +93,8 @@ public final class ClientSession implements ChannelListener {
         this.sources = new LoopSource[replicaLoops.size()];
         this.requests = new RequestBuffer(channel, context.budget().getBuffers());
         this.responses = new ResponseBuffer(channel, context, this::grantWithheldCredits);
+        this.gets = getDispatcher.addClient(this::send, responses::isWritable, this::attachToGroup);
+        channel.addCloseAction(gets::close);
         channel.addCloseAction(requests::close);
         channel.addCloseAction(responses::close);
         channel.getConnection().setMaxFrameBytes(Limits.MAX_REQUEST_BYTES);
@@ -178,6 +182,13 @@ public final class ClientSession implements ChannelListener {
         }
         LoopSource source = getSource(context.transport().getLoopIndex(groupId));
         ReplicaLoop target = source.replicaLoop;
+        if (request instanceof ClientRequest.Get get) {
+            String reason = gets.tryDispatch(get, weight);
+            if (reason != null) {
+                refuseRequest(request, target, reason);
+            }
+            return;
+        }
         long arrivalNanos = replicaLoops.get(loop.getIndex()).estimateArrivalNanos();
         if (source.local) {
             target.onRequest(request, weight, arrivalNanos, source);
@@ -191,18 +202,23 @@ public final class ClientSession implements ChannelListener {
             return;
         }
         if (streamControl) {
-            channel.abort(
-                    "cannot queue a stream control request: the group's event loop has reached maxWeight=" + maxWeight);
-        } else if (target.isTickOverdue()) {
-            // A client takes OVERLOADED as the answer of a serving primary, and would never look for its successor.
-            send(Failures.createFailure(
-                    request.id(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled"));
+            channel.abort("a stream cannot be controlled, because the event loop of its group is behind");
         } else {
-            send(Failures.createOverloaded(
-                    request.id(),
+            refuseRequest(
+                    request,
+                    target,
                     "node " + context.nodeName() + " has its limit of " + maxWeight
-                            + " requests queued for the event loop of the group"));
+                            + " requests queued for the event loop of the group");
         }
+    }
+
+    private void refuseRequest(ClientRequest request, ReplicaLoop target, String reason) {
+        // A client takes OVERLOADED as the response of a serving primary, and would never look for its successor.
+        send(
+                !target.getLoop().equals(loop) && target.isTickOverdue()
+                        ? Failures.createFailure(
+                                request.id(), FailureCode.UNAVAILABLE, "the event loop of the group is stalled")
+                        : Failures.createOverloaded(request.id(), reason));
     }
 
     /** A group whose name this node has not learned is not served, even if the node hosts it. */
@@ -222,7 +238,10 @@ public final class ClientSession implements ChannelListener {
                 "node " + context.nodeName() + " knows no namespace with group_id=" + request.groupId());
     }
 
-    private LoopSource getSource(int loopIndex) {
+    private void attachToGroup(long groupId) { LoopSource source = getSource(context.transport().getLoopIndex(groupId));
+loop.post(source.replicaLoop.getLoop(), () -> source.replicaLoop.attachSource(groupId, source)); }
+
+private LoopSource getSource(int loopIndex) {
         LoopSource source = sources[loopIndex];
         if (source == null) {
             source = new LoopSource(replicaLoops.get(loopIndex));
@@ -296,6 +315,14 @@ public final class ClientSession implements ChannelListener {
         });
     }
 
+    private void sendFromGroup(ClientResponse response) {
+        if (response.getId() == 0) {
+            gets.sendRouteNotice(response.toMessage());
+        } else {
+            send(response);
+        }
+    }
+
     private void send(Response response) {
         send(ClientResponse.fromMessage(response));
     }
@@ -345,9 +372,9 @@ public final class ClientSession implements ChannelListener {
         public void send(ClientResponse response) {
             int responseBytes = response.getSerializedSize();
             if (local) {
-                ClientSession.this.send(response);
+                sendFromGroup(response);
             } else {
-                replicaLoop.getLoop().post(loop, () -> ClientSession.this.send(response));
+                replicaLoop.getLoop().post(loop, () -> sendFromGroup(response));
             }
             uncreditedBytes += responseBytes;
             unreportedBytes += responseBytes;

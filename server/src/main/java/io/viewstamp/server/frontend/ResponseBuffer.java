@@ -81,7 +81,7 @@ final class ResponseBuffer {
         if (backlog.isEmpty()) {
             channel.getConnection().setReading(false);
         }
-        backlog.add(response);
+        backlog.add(response.retain());
         addBacklogBytes(estimateHeapBytes(response));
         schedulePoll();
     }

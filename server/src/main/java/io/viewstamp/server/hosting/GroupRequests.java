@@ -54,6 +54,7 @@ final class GroupRequests implements CallerListener {
     private boolean awaitingPrimary;
     private long awaitingSinceNanos;
     private long requestCount;
+    private int connectionCount;
 
     GroupRequests(HostedGroup group, ReplicaLoop replicaLoop) {
         this.group = group;
@@ -73,6 +74,7 @@ final class GroupRequests implements CallerListener {
     GroupCaller createCaller(RequestSource source) {
         GroupCaller caller = new GroupCaller(source, this, () -> routeNotice, limit, loop);
         callers.add(caller);
+        connectionCount += source.hasManyClients() ? 0 : 1;
         source.getCallers().put(group.getGroupId(), caller);
         return caller;
     }
@@ -225,7 +227,7 @@ final class GroupRequests implements CallerListener {
 
     /** A backup of the first release redirects its clients. */
     private boolean shouldSpreadClients() {
-        return callers.size() >= replicaLoop.getContext().options().spreadConnectionCount()
+        return connectionCount >= replicaLoop.getContext().options().spreadConnectionCount()
                 && group.getState().getFeatureLevel() > FeatureLevel.INITIAL;
     }
 
@@ -274,8 +276,9 @@ final class GroupRequests implements CallerListener {
     }
 
     private void removeCaller(GroupCaller caller) {
-        callers.remove(caller);
+        connectionCount -= callers.remove(caller) && !caller.getSource().hasManyClients() ? 1 : 0;
         caller.getSource().getCallers().remove(group.getGroupId());
+        caller.getSource().onCallerRemoved(group.getGroupId());
     }
 
     /** Ends every open request without the service's help, and so without knowing which writes reached the log. */

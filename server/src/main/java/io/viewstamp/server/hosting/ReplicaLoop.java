@@ -99,7 +99,7 @@ public final class ReplicaLoop {
         return downloads;
     }
 
-    RequestLimit getRequestLimit() {
+    public RequestLimit getRequestLimit() {
         return requestLimit;
     }
 
@@ -302,6 +302,14 @@ public final class ReplicaLoop {
             caller = group.getRequests().createCaller(source);
         }
         caller.getListener().onRequest(request, weight, arrivalNanos, caller);
+    }
+
+    /** Makes {@code source} a caller of a hosted group without a request, so that it is told about new views. */
+    public void attachSource(long groupId, RequestSource source) {
+        HostedGroup group = groups.get(groupId);
+        if (group != null && !source.getCallers().containsKey(groupId)) {
+            group.getRequests().createCaller(source);
+        }
     }
 
     private Response createNotHostedFailure(long requestId, long groupId) {

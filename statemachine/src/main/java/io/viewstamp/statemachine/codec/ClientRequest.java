@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A decoded {@link Request}. The frequent kinds are flat objects that are read from the frame without protobuf's parser;
  * see journal/request-path.md. The kind depends on the message, and not on how its sender has encoded it.
  */
-public sealed interface ClientRequest {
+public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.Put, ClientRequest.General, GetBatch {
     long id();
 
     long groupId();
@@ -47,7 +48,9 @@ public sealed interface ClientRequest {
             byte[] key = reader.copyBytes(RangeRequest.KEY_FIELD_NUMBER);
             reader.exitMessage(requestLimit);
             int timeoutMillis = (int) reader.readVarint(Request.TIMEOUT_MILLIS_FIELD_NUMBER);
-            return reader.isComplete() ? new Get(id, groupId, timeoutMillis, key) : null;
+            return reader.isComplete() && key.length > 0 && key.length <= Limits.MAX_KEY_BYTES
+                    ? new Get(id, groupId, timeoutMillis, key)
+                    : null;
         }
         int writeLength = reader.skipBytes(Request.WRITE_FIELD_NUMBER);
         int writeOffset = reader.getPosition() - writeLength;
@@ -57,7 +60,7 @@ public sealed interface ClientRequest {
         return write == null ? null : new Put(id, groupId, timeoutMillis, write);
     }
 
-    /** A range request with no field but the key. */
+    /** A range request with no field but a valid key. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared for equality.
     record Get(long id, long groupId, int timeoutMillis, byte[] key) implements ClientRequest {
         @Override

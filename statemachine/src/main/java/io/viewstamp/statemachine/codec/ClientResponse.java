@@ -46,6 +46,16 @@ public abstract class ClientResponse {
         queueDelayMillis = queueMillis;
     }
 
+    final void copyDelays(ClientResponse other) {
+        serverDelayMillis = other.serverDelayMillis;
+        queueDelayMillis = other.queueDelayMillis;
+    }
+
+    /** Returns an equal response that may be kept after the call that has received this one. */
+    public ClientResponse retain() {
+        return this;
+    }
+
     public final int getSerializedSize() {
         return getContentSize()
                 + FieldWriter.computeVarintSize(Response.SERVER_DELAY_MILLIS_FIELD_NUMBER, serverDelayMillis)
