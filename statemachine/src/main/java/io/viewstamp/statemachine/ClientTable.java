@@ -7,30 +7,20 @@ import io.viewstamp.statemachine.format.ClientState;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes each numbered request of a client once and in order, and keeps its result for retries. */
 final class ClientTable {
-    private static final class Client {
-        long lowestPendingNumber = 1;
-        long nextRequestNumber = 1;
-
-        /** The results of the consecutive request numbers below {@link #nextRequestNumber}. */
-        final ResultQueue results = new ResultQueue();
-
-        long getFirstResultNumber() {
-            return nextRequestNumber - results.getCount();
-        }
-    }
 
     /** The least recently active client first. */
-    private final Long2ObjectLinkedOpenHashMap<Client> clients = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<ClientEntry> clients = new Long2ObjectLinkedOpenHashMap<>();
 
     private long resultBytes;
 
     /** @param clientId an op-number, so that no delayed registration can re-create an evicted client */
     void register(long clientId, Settings settings) {
-        clients.put(clientId, new Client());
+        clients.put(clientId, new ClientEntry());
         if (clients.size() > settings.getMaxClientCount()) {
             unregister(clients.firstLongKey());
         }
@@ -45,9 +35,9 @@ final class ClientTable {
     }
 
     void unregister(long clientId) {
-        Client client = clients.remove(clientId);
+        ClientEntry client = clients.remove(clientId);
         if (client != null) {
-            resultBytes -= client.results.getBytes();
+            resultBytes -= client.getResultBytes();
         }
     }
 
@@ -58,12 +48,12 @@ final class ClientTable {
      */
     @Nullable
     Response findResult(long clientId, long number, long lowestPendingNumber) {
-        Client client = clients.getAndMoveToLast(clientId);
+        ClientEntry client = clients.getAndMoveToLast(clientId);
         if (client == null) {
             throw new RequestException(FailureCode.CLIENT_EVICTED, "client_id=" + clientId + " is not registered");
         }
         client.lowestPendingNumber = Math.max(client.lowestPendingNumber, lowestPendingNumber);
-        while (client.results.getBytes() > 0 && client.getFirstResultNumber() < client.lowestPendingNumber) {
+        while (client.getResultBytes() > 0 && client.getFirstResultNumber() < client.lowestPendingNumber) {
             discardFirstResult(client);
         }
         client.nextRequestNumber = Math.max(client.nextRequestNumber, client.lowestPendingNumber);
@@ -82,22 +72,32 @@ final class ClientTable {
             throw new RequestException(
                     FailureCode.CLIENT_EVICTED, "the result of request_number=" + number + " was evicted");
         }
-        return client.results.get((int) (number - client.getFirstResultNumber()));
+        return client.getResult(number);
     }
 
     /** Stores the result of the request for which {@link #findResult} just returned null. */
     void addResult(long clientId, Response result, Settings settings) {
-        Client client = clients.get(clientId);
+        ClientEntry client = clients.get(clientId);
         if (client == null) {
             // The request unregistered its own client.
             return;
         }
-        client.nextRequestNumber++;
-        appendResult(client, result);
+        resultBytes += client.addResult(result);
+        evictResults(client, settings);
+    }
+
+    /** As {@link #addResult}, for a {@link KeyWriteResponse}. */
+    void addKeyWriteResult(long clientId, long revision, boolean isConditional, Settings settings) {
+        ClientEntry client = clients.get(clientId);
+        resultBytes += client.addKeyWriteResult(revision, isConditional);
+        evictResults(client, settings);
+    }
+
+    private void evictResults(ClientEntry client, Settings settings) {
         long maxBytes = settings.getMaxCachedResultBytes();
         // A client with large results loses its own before it can displace other clients.
         while (resultBytes > maxBytes) {
-            if (client.results.getBytes() > maxBytes / 4) {
+            if (client.getResultBytes() > maxBytes / 4) {
                 discardFirstResult(client);
             } else {
                 unregister(clients.firstLongKey());
@@ -105,21 +105,8 @@ final class ClientTable {
         }
     }
 
-    void addKeyWriteResult(long clientId, long revision, boolean isConditional, Settings settings) {
-        addResult(
-                clientId,
-                isConditional
-                        ? new KeyWriteResponse(0, revision, true).toMessage()
-                        : ResultQueue.createPutResult(revision),
-                settings);
-    }
-
-    private void appendResult(Client client, Response result) {
-        resultBytes += client.results.addLast(result);
-    }
-
-    private void discardFirstResult(Client client) {
-        resultBytes -= client.results.removeFirst();
+    private void discardFirstResult(ClientEntry client) {
+        resultBytes -= client.removeFirstResult();
     }
 
     void captureState(SnapshotHeader.Builder header) {
@@ -127,15 +114,17 @@ final class ClientTable {
                 .setId(id)
                 .setLowestPendingNumber(client.lowestPendingNumber)
                 .setNextRequestNumber(client.nextRequestNumber)
-                .addAllResults(client.results.toList())));
+                .addAllResults(LongStream.range(client.getFirstResultNumber(), client.nextRequestNumber)
+                        .mapToObj(client::getResult)
+                        .toList())));
     }
 
     void restoreState(SnapshotHeader header) {
         for (ClientState state : header.getClientsList()) {
-            Client client = new Client();
+            ClientEntry client = new ClientEntry();
             client.lowestPendingNumber = state.getLowestPendingNumber();
-            client.nextRequestNumber = state.getNextRequestNumber();
-            state.getResultsList().forEach(result -> appendResult(client, result));
+            client.nextRequestNumber = state.getNextRequestNumber() - state.getResultsCount();
+            state.getResultsList().forEach(result -> resultBytes += client.addResult(result));
             clients.put(state.getId(), client);
         }
     }
