@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +14,7 @@ final class KeyTree {
     private static final int NODE_CAPACITY = 64;
     private static final int MERGED_NODE_MAX_SIZE = NODE_CAPACITY * 3 / 4;
     private static final int MAX_PREFIX_BYTES = 256;
-    private static final int MAX_CACHE_SLOT_COUNT = 128 * 1024;
+
     private static final Node[] NO_CHILDREN = {};
     private static final byte[] NO_BYTES = {};
 
@@ -158,8 +157,7 @@ final class KeyTree {
     private long generation;
     private Node root = new Node(0, true);
 
-    /** Current records by the hash of their key. A hit saves several cache misses per level of the tree. */
-    private byte[] @Nullable [] lookupCache = new byte[1][];
+    private RecordIndex hashIndex = new RecordIndex(0);
 
     /** Returns a copy that one other thread may read while this tree changes. */
     KeyTree takeSnapshot() {
@@ -191,7 +189,7 @@ final class KeyTree {
         }
         if (!level.isEmpty()) {
             root = level.getFirst();
-            lookupCache = new byte[Math.min(HashCommon.nextPowerOfTwo(root.recordCount), MAX_CACHE_SLOT_COUNT)][];
+            hashIndex = new RecordIndex(root.recordCount);
         }
     }
 
@@ -215,25 +213,15 @@ final class KeyTree {
 
     /** Returns the record of the key from {@code start} to {@code end} of {@code buffer}. */
     byte @Nullable [] get(byte[] buffer, int start, int end) {
-        int slot = getCacheSlot(buffer, start, end);
-        byte[] cached = lookupCache[slot];
-        if (cached != null
-                && Arrays.equals(cached, Records.HEADER_BYTES, Records.getKeyEnd(cached), buffer, start, end)) {
-            return cached;
-        }
-        byte[] record = searchRecord(Arrays.copyOfRange(buffer, start, end));
-        if (record != null) {
-            lookupCache[slot] = record;
+        long hash = RecordIndex.hashKey(buffer, start, end);
+        byte[] record = hashIndex.findRecord(hash, buffer, start, end);
+        if (record == null) {
+            record = searchRecord(Arrays.copyOfRange(buffer, start, end));
+            if (record != null) {
+                hashIndex.addRecord(hash, record);
+            }
         }
         return record;
-    }
-
-    private int getCacheSlot(byte[] buffer, int start, int end) {
-        int hash = 1;
-        for (int index = start; index < end; index++) {
-            hash = 31 * hash + buffer[index];
-        }
-        return HashCommon.mix(hash) & (lookupCache.length - 1);
     }
 
     private byte @Nullable [] searchRecord(byte[] key) {
@@ -249,10 +237,12 @@ final class KeyTree {
     byte @Nullable [] put(byte[] key, byte[] record) {
         root = makeMutable(root);
         byte[] previous = put(root, key, record);
-        if (root.recordCount > lookupCache.length && lookupCache.length < MAX_CACHE_SLOT_COUNT) {
-            lookupCache = new byte[lookupCache.length * 2][];
+        if (hashIndex.isTooSmallFor(root.recordCount)) {
+            hashIndex = new RecordIndex(root.recordCount);
         }
-        lookupCache[getCacheSlot(key, 0, key.length)] = null;
+        long hash = RecordIndex.hashKey(key, 0, key.length);
+        hashIndex.removeKey(hash, key);
+        hashIndex.addRecord(hash, record);
         if (root.size == NODE_CAPACITY) {
             root = createParent(List.of(root));
             splitChild(root, 0);
@@ -301,7 +291,7 @@ final class KeyTree {
     void remove(byte[] key) {
         root = makeMutable(root);
         remove(root, key);
-        lookupCache[getCacheSlot(key, 0, key.length)] = null;
+        hashIndex.removeKey(RecordIndex.hashKey(key, 0, key.length), key);
         while (!root.isLeaf() && root.size == 1) {
             root = root.children[0];
         }
