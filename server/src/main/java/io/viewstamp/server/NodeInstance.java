@@ -129,7 +129,7 @@ public final class NodeInstance {
 
     private List<GetDispatcher> createGetDispatchers(int featureLevel) {
         return replicaLoops.stream()
-                .map(loop -> new GetDispatcher(loop, replicaLoops, transport, featureLevel))
+                .map(loop -> new GetDispatcher(loop, replicaLoops, context, featureLevel))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
+import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.ReplicaLoop;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
@@ -31,12 +32,16 @@ public final class GetDispatcher {
     /** For the queue of the group's loop, in which a weight of 1 is a whole request. */
     private static final int GETS_PER_WEIGHT = 8;
 
-    private static final int MAX_POOLED_BYTES = 1024 * 1024;
+    /** Enough for the batches of a saturated loop with 100 groups. */
+    private static final int MAX_POOLED_BYTES = 6 * 1024 * 1024;
+
+    private static final int BUFFER_BUDGET_PER_POOLED_BYTE = 8;
 
     private final ReplicaLoop replicaLoop;
     private final Loop loop;
     private final Transport transport;
     private final int featureLevel;
+    private final long maxPooledBytes;
     private final List<BatchSource> sources;
     private final Long2ObjectOpenHashMap<Group> groups = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<Batch> submittedBatches = new Long2ObjectOpenHashMap<>();
@@ -48,10 +53,13 @@ public final class GetDispatcher {
 
     /** @param featureLevel that of the clients, which decides whether a backup may serve them */
     public GetDispatcher(
-            ReplicaLoop replicaLoop, List<ReplicaLoop> replicaLoops, Transport transport, int featureLevel) {
+            ReplicaLoop replicaLoop, List<ReplicaLoop> replicaLoops, HostingContext context, int featureLevel) {
         this.replicaLoop = replicaLoop;
         this.loop = replicaLoop.getLoop();
-        this.transport = transport;
+        this.transport = context.transport();
+        this.maxPooledBytes = Math.min(
+                MAX_POOLED_BYTES,
+                context.budget().getBuffers().getLimit() / BUFFER_BUDGET_PER_POOLED_BYTE / replicaLoops.size());
         this.featureLevel = featureLevel;
         this.sources = replicaLoops.stream().map(BatchSource::new).toList();
     }
@@ -76,7 +84,7 @@ Client addClient(Consumer<ClientResponse> output, BooleanSupplier isWritable, Lo
     }
 
     private void releaseBatch(Batch batch) {
-        if (pooledBytes < MAX_POOLED_BYTES) {
+        if (pooledBytes < maxPooledBytes) {
             Arrays.fill(batch.readers, 0, batch.gets.getSize(), null);
             batch.gets.reset(0, 0);
             pooledBytes += batch.gets.estimateHeapBytes();
