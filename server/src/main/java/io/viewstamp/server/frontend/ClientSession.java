@@ -238,10 +238,12 @@ public final class ClientSession implements ChannelListener {
                 "node " + context.nodeName() + " knows no namespace with group_id=" + request.groupId());
     }
 
-    private void attachToGroup(long groupId) { LoopSource source = getSource(context.transport().getLoopIndex(groupId));
-loop.post(source.replicaLoop.getLoop(), () -> source.replicaLoop.attachSource(groupId, source)); }
+    private void attachToGroup(long groupId) {
+        LoopSource source = getSource(context.transport().getLoopIndex(groupId));
+        loop.post(source.replicaLoop.getLoop(), () -> source.replicaLoop.attachSource(groupId, source));
+    }
 
-private LoopSource getSource(int loopIndex) {
+    private LoopSource getSource(int loopIndex) {
         LoopSource source = sources[loopIndex];
         if (source == null) {
             source = new LoopSource(replicaLoops.get(loopIndex));

@@ -3,7 +3,6 @@ package io.viewstamp.server.frontend;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.admission.RequestSource;
-import io.viewstamp.server.admission.RouteNotifier;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.ReplicaLoop;
 import io.viewstamp.server.transport.Loop;
@@ -65,7 +64,7 @@ public final class GetDispatcher {
     }
 
     /** @param attachToGroup receives the id of each group of the connection's admitted gets */
-Client addClient(Consumer<ClientResponse> output, BooleanSupplier isWritable, LongConsumer attachToGroup) {
+    Client addClient(Consumer<ClientResponse> output, BooleanSupplier isWritable, LongConsumer attachToGroup) {
         return new Client(output, isWritable, attachToGroup);
     }
 
@@ -120,8 +119,6 @@ Client addClient(Consumer<ClientResponse> output, BooleanSupplier isWritable, Lo
         }
     }
 
-    
-
     private Group getGroup(long groupId) {
         return groups.computeIfAbsent(groupId, _ -> new Group(groupId));
     }
@@ -137,12 +134,14 @@ Client addClient(Consumer<ClientResponse> output, BooleanSupplier isWritable, Lo
     /** One connection. */
     final class Client {
         private final Consumer<ClientResponse> output;
-        private final BooleanSupplier isWritable; private final LongConsumer attachToGroup;
+        private final BooleanSupplier isWritable;
+        private final LongConsumer attachToGroup;
         private final Long2ObjectOpenHashMap<Reader> readers = new Long2ObjectOpenHashMap<>(2);
 
         private Client(Consumer<ClientResponse> output, BooleanSupplier isWritable, LongConsumer attachToGroup) {
             this.output = output;
-            this.isWritable = isWritable; this.attachToGroup = attachToGroup;
+            this.isWritable = isWritable;
+            this.attachToGroup = attachToGroup;
         }
 
         /** Returns null, or the reason for which {@code get} is not admitted. */
@@ -161,8 +160,11 @@ Client addClient(Consumer<ClientResponse> output, BooleanSupplier isWritable, Lo
                 }
                 return refusal;
             }
-            if (!reader.attached) { reader.attached = true; attachToGroup.accept(get.groupId()); }
-reader.addWeight(weight);
+            if (!reader.attached) {
+                reader.attached = true;
+                attachToGroup.accept(get.groupId());
+            }
+            reader.addWeight(weight);
             reader.group.addGet(get, weight, reader);
             return null;
         }
@@ -183,10 +185,11 @@ reader.addWeight(weight);
     }
 
     /** The gets of one connection to one group. */
-    private static final class Reader  {
+    private static final class Reader {
         private final Client client;
         private final Group group;
-        private long openWeight; private boolean attached;
+        private long openWeight;
+        private boolean attached;
         private @Nullable Response checkedNotice;
         private @Nullable Response sentNotice;
 
@@ -201,10 +204,21 @@ reader.addWeight(weight);
         }
 
         @SuppressWarnings("ReferenceEquality")
-void sendRouteIfChanged() { Response notice = group.routeNotice;
-if (notice != checkedNotice && notice != null && client.isWritable.getAsBoolean()) { checkedNotice = notice; sendIfNew(notice); } }
+        void sendRouteIfChanged() {
+            Response notice = group.routeNotice;
+            if (notice != checkedNotice && notice != null && client.isWritable.getAsBoolean()) {
+                checkedNotice = notice;
+                sendIfNew(notice);
+            }
+        }
 
-void sendIfNew(Response notice) { if (!Objects.equals(notice, sentNotice)) { sentNotice = notice; client.output.accept(ClientResponse.fromMessage(notice)); } } }
+        void sendIfNew(Response notice) {
+            if (!Objects.equals(notice, sentNotice)) {
+                sentNotice = notice;
+                client.output.accept(ClientResponse.fromMessage(notice));
+            }
+        }
+    }
 
     /** The gets of this loop to one group. */
     private final class Group {
