@@ -202,7 +202,8 @@ public final class ClientSession implements ChannelListener {
             return;
         }
         if (streamControl) {
-            channel.abort("a stream cannot be controlled, because the event loop of its group is behind");
+            channel.abort(
+                    "cannot queue a stream control request: the group's event loop has reached maxWeight=" + maxWeight);
         } else {
             refuseRequest(
                     request,
