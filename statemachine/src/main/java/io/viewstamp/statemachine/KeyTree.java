@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine;
 
-import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -223,10 +222,6 @@ final class KeyTree {
             }
         }
         return record;
-    }
-
-    void prefetchRecords(GetBatch batch) {
-        hashIndex.prefetchRecords(batch);
     }
 
     private byte @Nullable [] searchRecord(byte[] key) {

@@ -144,9 +144,6 @@ final class Reads {
     }
 
     private GetBatch.Result readRecords(GetBatch batch) {
-        if (batch.getSize() > 1) {
-            state.keys.tree.prefetchRecords(batch);
-        }
         for (int index = 0; index < batch.getSize(); index++) {
             batch.setRecord(
                     index,

@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine;
 
-import io.viewstamp.statemachine.codec.GetBatch;
 import io.viewstamp.statemachine.codec.RecordLayout;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class RecordIndex {
     private static final int WAY_COUNT = 8;
     private static final int MAX_SLOT_COUNT = 256 * 1024;
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int MAX_PREFETCHED_BYTES = 8 * CACHE_LINE_BYTES;
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = LOW_BITS << 7;
     private static final byte[] NO_RECORD = {};
@@ -23,10 +20,6 @@ final class RecordIndex {
     private final long[] tags;
 
     private final byte[][] records;
-
-    /** Keeps the compiler from removing the loads of {@link #prefetchRecords}. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchedSum;
 
     RecordIndex(int recordCount) {
         records = new byte[computeSlotCount(recordCount)][];
@@ -56,36 +49,6 @@ final class RecordIndex {
     byte @Nullable [] findRecord(long hash, byte[] buffer, int start, int end) {
         int slot = findSlot(hash, buffer, start, end);
         return slot < 0 ? null : records[slot];
-    }
-
-    /**
-     * Loads the likely records of {@code batch} into the processor's cache. Loops this short overlap their cache misses,
-     * while a look-up waits for each in turn.
-     */
-    void prefetchRecords(GetBatch batch) {
-        int count = batch.getSize();
-        long[] hashes = new long[count];
-        for (int index = 0; index < count; index++) {
-            hashes[index] = hashKey(batch.getKeyBytes(), batch.getKeyOffset(index), batch.getKeyOffset(index + 1));
-        }
-        byte[][] candidates = new byte[count][];
-        for (int index = 0; index < count; index++) {
-            long hash = hashes[index];
-            long ways = findWays(hash);
-            candidates[index] = ways == 0 ? NO_RECORD : records[getSet(hash) * WAY_COUNT + getFirstWay(ways)];
-        }
-        int sum = 0;
-        for (byte[] record : candidates) {
-            sum += record.length;
-        }
-        for (byte[] record : candidates) {
-            for (int offset = Math.min(record.length, MAX_PREFETCHED_BYTES) - 1;
-                    offset > 0;
-                    offset -= CACHE_LINE_BYTES) {
-                sum += record[offset];
-            }
-        }
-        prefetchedSum = sum;
     }
 
     /** Adds a record whose key is not in the index. */
