@@ -54,9 +54,10 @@ class GetDispatcherTest {
                     case "getControlLoop" -> eventLoop;
                     default -> null;
                 });
-        Transport transport = new Transport(new Transport.Settings("n1", "n1:1", null, null, 1, 1), runtime, null, error -> {
-            throw new AssertionError(error);
-        });
+        Transport transport =
+                new Transport(new Transport.Settings("n1", "n1:1", null, null, 1, 1), runtime, null, error -> {
+                    throw new AssertionError(error);
+                });
         HostingContext context = new HostingContext(
                 "n1",
                 NodeOptions.DEFAULT,
