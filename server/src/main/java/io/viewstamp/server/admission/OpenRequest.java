@@ -22,6 +22,10 @@ public final class OpenRequest {
         this.arrivalNanos = arrivalNanos;
     }
 
+    int getQueueWeight() {
+        return caller.getSource().getQueueWeight(request, weight);
+    }
+
     long getTimeoutNanos() {
         long timeoutMillis = Integer.toUnsignedLong(request.timeoutMillis());
         return timeoutMillis == 0 ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);

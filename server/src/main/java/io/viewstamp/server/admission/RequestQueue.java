@@ -44,8 +44,8 @@ public final class RequestQueue {
     public void add(OpenRequest request) {
         renewQuantum();
         long nowNanos = loop.getNanoTime();
-        boolean free = request.caller.countArrival(request.weight, iterationNumber) <= FREE_WEIGHT;
-        remainingWeight += free ? request.weight : 0;
+        boolean free = request.caller.countArrival(request.getQueueWeight(), iterationNumber) <= FREE_WEIGHT;
+        remainingWeight += free ? request.getQueueWeight() : 0;
         ArrayDeque<OpenRequest> backlog = backlogs.isEmpty() ? null : backlogs.get(request.caller);
         if (backlog == null
                 && (backlogs.isEmpty() ? free || remainingWeight > 0 : free && !blocked)
@@ -97,7 +97,7 @@ public final class RequestQueue {
         if (!request.open) {
             return true;
         }
-        int weight = request.weight;
+        int weight = request.getQueueWeight();
         request.queueDelayNanos = nowNanos - request.arrivalNanos;
         if (request.queueDelayNanos > request.getTimeoutNanos()) {
             refuseAsLate(request, request.queueDelayNanos);

@@ -1,6 +1,7 @@
 package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.Response;
+import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.ClientResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -31,6 +32,11 @@ public abstract class RequestSource {
     /** Returns true for a source that stands for many connections, and has kept each within its share. */
     public boolean hasManyClients() {
         return isForwardingMember();
+    }
+
+    /** Returns the part of a queue's quantum that {@code request} uses, whose memory has {@code weight}. */
+    public int getQueueWeight(ClientRequest request, int weight) {
+        return weight;
     }
 
     /** The group has stopped, or this source has closed. */

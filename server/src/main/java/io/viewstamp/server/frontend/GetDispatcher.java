@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * {@link GetBatch batches}, which it treats like any other read, so a busy group's work per get is one look-up.
  */
 public final class GetDispatcher {
-    /** For the queue of the group's loop, in which a weight of 1 is a whole request. */
-    private static final int GETS_PER_WEIGHT = 8;
 
     /** Enough for the batches of a saturated loop with 100 groups. */
     private static final int MAX_POOLED_BYTES = 6 * 1024 * 1024;
@@ -292,11 +290,11 @@ public final class GetDispatcher {
         }
 
         void submitBatch(GetBatch batch, long arrivalNanos) {
-            int weight = 1 + batch.getSize() / GETS_PER_WEIGHT;
+
             if (target.equals(replicaLoop)) {
-                target.onRequest(batch, weight, arrivalNanos, this);
+                target.onRequest(batch, 1, arrivalNanos, this);
             } else {
-                loop.post(target.getLoop(), () -> target.onRequest(batch, weight, arrivalNanos, this));
+                loop.post(target.getLoop(), () -> target.onRequest(batch, 1, arrivalNanos, this));
             }
         }
 
@@ -331,6 +329,12 @@ public final class GetDispatcher {
         @Override
         public int getFeatureLevel() {
             return featureLevel;
+        }
+
+        /** An iteration then answers one quantum of gets for each loop that encodes responses. */
+        @Override
+        public int getQueueWeight(ClientRequest request, int weight) {
+            return Math.ceilDiv(((GetBatch) request).getSize(), sources.size());
         }
 
         @Override
