@@ -19,6 +19,7 @@ import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,7 +90,7 @@ final class GroupRequests implements CallerListener {
         } else if (existing != null) {
             caller.getSource().abort("request id=" + request.id() + " is already open");
         } else {
-            requestCount++;
+            requestCount += request instanceof GetBatch batch ? batch.getSize() : 1;
 
             OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
             if (opened != null) {

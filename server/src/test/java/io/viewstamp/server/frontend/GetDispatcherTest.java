@@ -72,7 +72,7 @@ class GetDispatcherTest {
                 null,
                 null);
         List<ReplicaLoop> loops = transport.getReplicaLoops().stream()
-                .map(loop -> new ReplicaLoop(loop, 2, context, new AtomicLong(), new AtomicLong()))
+                .map(loop -> new ReplicaLoop(loop, 2, context, new AtomicLong()))
                 .toList();
         return new GetDispatcher(loops.getFirst(), loops, context, FeatureLevel.CURRENT);
     }
