@@ -100,3 +100,23 @@ I expected prefetching to save the round trips at the end. But the fetched entri
 
 In three whole runs at c04b989, the wipe took 1.8-2.6 s from the node's first connection and raised the group's p99 2.0-2.7 times. One run at 34dcaea, on another VM,
 met both targets, although the recovery itself had not changed.
+
+## The pause goal of 8 ms
+
+At 485d47a and 530fbc6 a wiped replica needed 6.8 and 9.9 s, and a rebooted one 4.2 and 5.3 s. The cause was the collector's minimum young
+generation of 1% of the heap, which on a starting node is one region. G1 shrinks the young generation when pauses exceed their goal, although
+pauses that wait for a core or for fresh pages do not get shorter. In a log of one recovery, it collected after every 4 MiB.
+G1's refinement thread also spent most of its samples retrying a lock, probably the one that a descheduled thread holds after a pause.
+
+| One run each, seed 1512 | Minimum of 1% | `-XX:NewSize=48m`, with builds beside it |
+|---|---|---|
+| Reboot and wipe within 5 s | Neither | Both, narrowly |
+| Collector threads of 60 nodes (cores) | 0.93 | 0.38 |
+| Refinement threads (cores) | 0.93 | 0.31 |
+
+**Wrong guesses.** I expected larger checkpoints from the longer history, or a download window limited by the budget. On a core of its own, a wiped node with
+230-270 MB took 2.7-4.1 s, and one of d79eefa 2.8-4.1 s. Without huge pages it took 3.0 s in all three runs, because these VMs back a fresh page slowly; they stay for the
+sake of a killed node's exit.
+
+A recovering replica whose state was loaded also executed each 4 MiB of its transfer in one task. `StateLoader` now does that in slices. This was
+found by reading, while looking for the late status responses in `split-heal`. It did not shorten them (3.5 and 3.6 s), and its own gain is not measured.

@@ -56,6 +56,29 @@ G1 with a goal of 5 ms and a touched heap of 5 GB reached a mean of 7.1 ms, for 
   It is not the default because the [memory budget](budgets.md) is calibrated for G1's regions and compressed references, and fills over 80% of a small heap.
 - **More pacing** saves 1.5 cores, adds 1.2 ms to the median and does not lower the p99. `LoopPacer` is unchanged.
 
+## What a pause consists of
+
+Three pinned nodes and a generator on an 8-core VM, 400 MB, 16,000 ops/s with 35% writes, 120 s; one node or run per row. Where it was logged, a pause had one
+collector thread, and promoted 4 MB or more: values, and the chunks of logs and histories that were still growing.
+
+| Heap | Young pause: p50, max (ms) | Mixed pause: p50, max (ms) |
+|---|---|---|
+| At most 9 GB | 42, 150 | None yet |
+| The same without huge pages | 44, 141 | None yet |
+| The same with a tenuring threshold of 1 | 38, 110 | None yet |
+| The same after another process had touched all memory | 42, 168 | None yet |
+| `GCTimeRatio=1`, which kept it at 3 GB | 42, 132 | One of 396 |
+| **3 GB, fixed and touched at the start** | 13, 37 | None yet |
+| At most 1.5 GB | 12, 77 | 49, 72 |
+| The same with **`G1MixedGCCountTarget=32`** | 13, 123 | 26, 103 |
+| The same with 128 | 19, 114 | 20, 68 |
+
+- **Two thirds of a pause are page faults** while the heap grows. These VMs return free memory to their host, and a fresh megabyte costs 1.5 ms or more.
+  Since the failure detector tolerates three times the recent peak delay, they also set the failover time after a pause or a partition.
+- Touching the heap at the start costs seconds per gigabyte there, which every restart would pay. A thread that touches the next old regions in advance would need
+  the heap's address and G1's allocation order. Neither is the default; `docs/cli.md` names the first.
+- A mixed collection ignores the pause goal for an eighth of its candidates. A target of 32 halves those pauses. 128 gains little more, and reclaims more slowly.
+
 ## The ahead-of-time cache
 
 To get an upper bound, the cache with method profiles was recorded from a node under the benchmark's own load, with TLS
