@@ -39,6 +39,11 @@ final class ForwardingMember extends RequestSource {
         return true;
     }
 
+    void releaseBuffers() {
+        buffers.release(bytesByRequestId.values().longStream().sum());
+        bytesByRequestId.clear();
+    }
+
     @Override
     public void send(ClientResponse response) {
         if (!bytesByRequestId.isEmpty()) {

@@ -236,7 +236,7 @@ final class GroupRequests implements CallerListener {
     void onPeerReconnected(String node, String primary) {
         if (node.equals(primary)) {
             forwarder.abandonRequests();
-        } else if (primary.equals(group.getNodeName()) && forwardingMembers.containsKey(node)) {
+        } else if (primary.equals(group.getNodeName()) && forwardingMembers.containsKey(node) && replicaLoop.getContext().transport().getFeatureLevel(node) > FeatureLevel.INITIAL) {
             group.sendServingMessage(node, ServingMessage.newBuilder().setResponsesLost(true));
         }
     }
@@ -258,6 +258,10 @@ final class GroupRequests implements CallerListener {
         if (primary != null) {
             reports.sendBacklog(report -> group.sendServingMessage(primary, report));
         }
+    }
+
+    void releaseForwardedBuffers() {
+        forwardingMembers.values().forEach(ForwardingMember::releaseBuffers);
     }
 
     BackupReports getReports() {

@@ -205,6 +205,11 @@ public final class ReplicaLoop {
         }
     }
 
+    /** The node's budget outlives this run. Closing the connections has released the requests that they carried. */
+    public void onStopped() {
+        groups.values().forEach(group -> group.getRequests().releaseForwardedBuffers());
+    }
+
     void startNextLoader() {
         LoadScheduler.startNextLoader(groups.values());
     }

@@ -131,4 +131,18 @@ class BufferBudgetTest extends ScriptedFailureTest {
         remote.put("large", VALUE);
         assertThat(budget.getBuffers().getUsed()).isZero();
     }
+
+    @Test
+    void reopeningReleasesTheBuffersOfForwardedRequests() {
+        ScriptedClient remote = new ScriptedClient(cluster, "remote");
+        remote.disconnectFrom(List.of(primary), 600_000);
+        remote.put("small", "value");
+        backups.forEach(backup -> cluster.getNode(backup).stallDisk(500));
+        cluster.getNode(primary).disk.scheduleFailure(0);
+
+        remote.put("large", VALUE.repeat(5));
+        cluster.runForMillis(30_000);
+
+        assertThat(budget.getBuffers().getUsed()).isZero();
+    }
 }
