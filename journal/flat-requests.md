@@ -23,7 +23,7 @@ comparison in the next section has that layout.
 | d79eefa | 364, 401, 432 | 14.3-15.4 | 2,930-3,020 | 9% |
 | 673da44 | 273, 285, 347 | 17.5-21.9 | 3,260-3,320 | 14-16% |
 
-d79eefa also refused 7% of this generator's requests. The collector's options explain about a quarter of the difference. The rest was not
+d79eefa also refused 7% of this generator's requests. The longer time in pauses accounts for about a quarter of the difference. The rest was not
 measured by cause. New per request were: a rebuilt response once its delay reached 10 ms, which at saturation is always; three
 clock readings; and the fair queue. A look-up of the sender's feature level per peer message took 2% of the samples.
 
@@ -56,6 +56,20 @@ The ring and the larger pool change the rate by less than the noise. They stay f
 | `bench capacity --tls` with the Java client, one core per node, saturated | 201, 138, 165 | 246, 226, 229 |
 
 With 50% writes, 2-3% of the operations failed in three of the four runs, one of them of 673da44. The generator does not retry, so one failure leaves a client's later writes out of order.
+
+## Result
+
+A batch first counted an eighth of its gets against the quantum of `RequestQueue`. `OverloadTest` then failed with a goodput of 4,840 calls a second.
+It now counts its gets divided by the number of loops, and the test has 5,600-5,800. That costs one namespace 2-4%: 720, 678 and 676 thousand ops/s against 747, 688 and 694.
+The later build of these pairs, which the table uses too, also had shared read rounds, pinned loops and spaced syncs.
+
+| 300 namespaces, 1,000 ops/s | d79eefa | After |
+|---|---|---|
+| Raw frames | 373, 319, 366 | 389, 338, 332 |
+| `bench capacity`, each version's own client, one core per node, saturated | 291, 200, 348 | 196, 202, 175 |
+
+**With 300 namespaces the regression is not cured.** Garbage fell from 2,980 to 940 bytes per operation, but raw frames only match d79eefa,
+and the Java client is behind. The cause is not known.
 
 ## Decisions
 
