@@ -131,18 +131,19 @@ public final class Prober {
         }
         membership.advanceTime(Math.min(elapsedNanos, 2 * TICK_NANOS));
         expireProbes();
-        boolean roundStarts = tickCount++ % TICKS_PER_ROUND == 0;
-        if (roundStarts) {
-            for (String neighbor : membership.getNeighbors()) {
-                if (probes.containsKey(neighbor) || membership.getState(neighbor) != State.ALIVE) {
-                    sendPing(neighbor);
-                } else {
-                    probeNode(neighbor);
-                }
+        int phase = (int) (tickCount++ % TICKS_PER_ROUND);
+        // Each response may start anti-entropy, so simultaneous probes would fetch the same entries from every neighbor.
+        List<String> neighbors = membership.getNeighbors();
+        for (int index = phase; index < neighbors.size(); index += TICKS_PER_ROUND) {
+            String neighbor = neighbors.get(index);
+            if (probes.containsKey(neighbor) || membership.getState(neighbor) != State.ALIVE) {
+                sendPing(neighbor);
+            } else {
+                probeNode(neighbor);
             }
         }
         pingDeadNode();
-        pingSeeds(roundStarts);
+        pingSeeds(phase == 0);
         host.schedule(TICK_NANOS, this::runTick);
     }
 

@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.scenario;
 
+import java.util.Comparator;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.cluster.ClusterOptions;
@@ -241,8 +242,7 @@ final class SplitHeal implements Scenario {
                             pollsByNode.merge(node, " " + Math.round(millis) + ":" + problems.size(), String::concat);
                             return problems;
                         }));
-        String slowestNode = Collections.max(allAliveMillis.entrySet(), Map.Entry.comparingByValue())
-                .getKey();
+        String slowestNode = Collections.max(nodes, Comparator.comparingDouble(node -> Math.max(allAliveMillis.getOrDefault(node, 0.0), noStaleReplicaMillis.getOrDefault(node, 0.0))));
         LOG.info(
                 "polls of the slowest node {}, as elapsed_ms:problem_count:{}",
                 slowestNode,
