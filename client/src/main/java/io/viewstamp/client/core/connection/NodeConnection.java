@@ -238,10 +238,14 @@ public final class NodeConnection {
 
     /** Forgets a request whose response may never come. Any other stays open, as it still occupies the network and the node. */
     public void releaseRequest(OpenRequest request) {
-        if (request.equals(requests.get(request.id))) {
+        if (isOpen(request)) {
             requests.remove(request.id);
             scheduler.releaseWeight(request.weight);
         }
+    }
+
+    public boolean isOpen(OpenRequest request) {
+        return request.equals(requests.get(request.id));
     }
 
     /** Checks that the node responds, unless a check is running. */

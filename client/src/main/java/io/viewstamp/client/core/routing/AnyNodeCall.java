@@ -185,7 +185,7 @@ abstract class AnyNodeCall {
     }
 
     private void sendIfConnected(NodeConnection target, long nowNanos) {
-        if (target.ensureConnected(nowNanos)) {
+        if (target.ensureConnected(nowNanos) && !awaitsLateResponse(target)) {
             int attemptNumber = attemptCount;
             attempt = OpenRequest.create(
                     hasImmediateResponse() ? OpenRequest.Kind.PROMPT : OpenRequest.Kind.LONG_RUNNING,
@@ -195,6 +195,11 @@ abstract class AnyNodeCall {
                 nextAttemptNanos = NEVER;
             }
         }
+    }
+
+    /** A second request would only add to the work of a slow node. */
+    private boolean awaitsLateResponse(NodeConnection target) {
+        return lateAttempts.keySet().stream().anyMatch(target::isOpen);
     }
 
     private void endAttempt() {
