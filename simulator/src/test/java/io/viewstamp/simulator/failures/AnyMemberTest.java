@@ -298,6 +298,7 @@ class AnyMemberTest extends ScriptedFailureTest {
 
         remote.await(write);
         assertThat(cluster.getNowMillis() - startMillis).isLessThan(1_500);
+ assertThat(client.await(client.namespace.getAsync("key")).orElseThrow().version()).isEqualTo(2);
     }
 
     @Test
