@@ -237,7 +237,9 @@ public final class NodeInstance {
         AtomicInteger remainingCount = new AtomicInteger(loops.size());
         for (Loop loop : loops) {
             loop.stop(() -> {
- if (loop.getIndex() < replicaLoops.size()) { replicaLoops.get(loop.getIndex()).onStopped(); }
+                if (loop.getIndex() < replicaLoops.size()) {
+                    replicaLoops.get(loop.getIndex()).onStopped();
+                }
                 if (remainingCount.decrementAndGet() == 0) {
                     onStopped.run();
                 }

@@ -132,7 +132,8 @@ public final class Prober {
         membership.advanceTime(Math.min(elapsedNanos, 2 * TICK_NANOS));
         expireProbes();
         int phase = (int) (tickCount++ % TICKS_PER_ROUND);
-        // Each response may start anti-entropy, so simultaneous probes would fetch the same entries from every neighbor.
+        // Each response may start anti-entropy, so simultaneous probes would fetch the same entries from every
+        // neighbor.
         List<String> neighbors = membership.getNeighbors();
         for (int index = phase; index < neighbors.size(); index += TICKS_PER_ROUND) {
             String neighbor = neighbors.get(index);

@@ -236,7 +236,9 @@ final class GroupRequests implements CallerListener {
     void onPeerReconnected(String node, String primary) {
         if (node.equals(primary)) {
             forwarder.abandonRequests();
-        } else if (primary.equals(group.getNodeName()) && forwardingMembers.containsKey(node) && replicaLoop.getContext().transport().getFeatureLevel(node) > FeatureLevel.INITIAL) {
+        } else if (primary.equals(group.getNodeName())
+                && forwardingMembers.containsKey(node)
+                && replicaLoop.getContext().transport().getFeatureLevel(node) > FeatureLevel.INITIAL) {
             group.sendServingMessage(node, ServingMessage.newBuilder().setResponsesLost(true));
         }
     }

@@ -298,7 +298,8 @@ class AnyMemberTest extends ScriptedFailureTest {
 
         remote.await(write);
         assertThat(cluster.getNowMillis() - startMillis).isLessThan(1_500);
- assertThat(client.await(client.namespace.getAsync("key")).orElseThrow().version()).isEqualTo(2);
+        assertThat(client.await(client.namespace.getAsync("key")).orElseThrow().version())
+                .isEqualTo(2);
     }
 
     @Test
