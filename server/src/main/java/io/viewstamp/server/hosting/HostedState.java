@@ -254,6 +254,8 @@ final class HostedState implements ServiceContext {
 
     @Override
     public boolean mayRenewalsBeWaiting() {
+        // After a pause, another task may precede the tick that records it.
+        replicaLoop.getContext().renewalBacklog().recordLoopDelay(replicaLoop.getDelayNanos(), getNanoTime());
         return group.getRequests().getReports().mayRenewalsBeWaiting();
     }
 }
