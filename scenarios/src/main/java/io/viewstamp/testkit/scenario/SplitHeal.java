@@ -1,6 +1,5 @@
 package io.viewstamp.testkit.scenario;
 
-import java.util.Comparator;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testkit.cluster.ClusterOptions;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -242,7 +242,10 @@ final class SplitHeal implements Scenario {
                             pollsByNode.merge(node, " " + Math.round(millis) + ":" + problems.size(), String::concat);
                             return problems;
                         }));
-        String slowestNode = Collections.max(nodes, Comparator.comparingDouble(node -> Math.max(allAliveMillis.getOrDefault(node, 0.0), noStaleReplicaMillis.getOrDefault(node, 0.0))));
+        String slowestNode = Collections.max(
+                nodes,
+                Comparator.comparingDouble(node -> Math.max(
+                        allAliveMillis.getOrDefault(node, 0.0), noStaleReplicaMillis.getOrDefault(node, 0.0))));
         LOG.info(
                 "polls of the slowest node {}, as elapsed_ms:problem_count:{}",
                 slowestNode,

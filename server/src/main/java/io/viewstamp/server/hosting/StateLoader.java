@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateLoader {
     private static final int SLICE_BYTES = 512 * 1024;
+
+    /** Uncompiled code that shares its core needs far longer than this for {@link #SLICE_BYTES}. */
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Added to each command's length, so that the byte limit also bounds the number of commands. */
     private static final int COMMAND_OVERHEAD_BYTES = 256;
@@ -132,10 +136,12 @@ final class StateLoader {
     }
 
     private void executeSlice(Replica replica, GroupService service) {
+        long startNanos = group.getNanoTime();
         long remainingBytes = SLICE_BYTES + committedBytes;
         committedBytes = 0;
         while (executedOpNumber < replica.getCommitNumber()) {
-            if (remainingBytes <= 0) {
+            if (remainingBytes <= 0
+                    || (remainingBytes < SLICE_BYTES && group.getNanoTime() - startNanos >= SLICE_NANOS)) {
                 group.getLoop().runInNextIteration(() -> continueLoading(service));
                 return;
             }
