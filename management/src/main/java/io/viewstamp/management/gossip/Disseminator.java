@@ -35,6 +35,9 @@ public final class Disseminator {
     /** Every peer would send a starting node the same entries, so its pings start one exchange per this timeout. */
     private static final long FIRST_EXCHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+    /** The same holds for the dozens of peers that connect after a split. Below the interval between probes. */
+    private static final long EXCHANGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private record QueuedEntry(Entry entry, @Nullable String source) {}
 
     private final ManagerHost host;
@@ -46,14 +49,14 @@ public final class Disseminator {
     /** True once this node has held everything that some peer held. */
     private boolean exchangeCompleted;
 
-    private long nextFirstExchangeNanos;
+    private long nextExchangeNanos;
 
     public Disseminator(ManagerHost host, Messenger messenger, EntryStore store, Membership membership) {
         this.host = host;
         this.messenger = messenger;
         this.store = store;
         this.membership = membership;
-        nextFirstExchangeNanos = host.getNanoTime();
+        nextExchangeNanos = host.getNanoTime();
     }
 
     public void floodEntry(Entry entry, @Nullable String source) {
@@ -68,8 +71,9 @@ public final class Disseminator {
     public void onRootHash(String sender, long rootHash) {
         if (rootHash == store.getRootHash()) {
             exchangeCompleted = true;
-        } else if (exchangeCompleted || host.getNanoTime() - nextFirstExchangeNanos >= 0) {
-            nextFirstExchangeNanos = host.getNanoTime() + FIRST_EXCHANGE_TIMEOUT_NANOS;
+        } else if (host.getNanoTime() - nextExchangeNanos >= 0) {
+            nextExchangeNanos =
+                    host.getNanoTime() + (exchangeCompleted ? EXCHANGE_INTERVAL_NANOS : FIRST_EXCHANGE_TIMEOUT_NANOS);
             sendBucketHashes(List.of(sender));
         }
     }
