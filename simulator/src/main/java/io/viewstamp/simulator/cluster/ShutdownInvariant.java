@@ -44,7 +44,12 @@ final class ShutdownInvariant {
 
     void onStarted(String node, byte[] record, SimulatedProcess process) {
         Shutdown shutdown = shutdownsByRecord.get(ByteBuffer.wrap(record));
-        startsByNode.compute(node, (_, _) -> shutdown == null ? null : new Start(shutdown, process));
+        if (shutdown != null) {
+            startsByNode.put(node, new Start(shutdown, process));
+        } else {
+            // A process that ended between consuming the record and starting its replicas is continued by this one.
+            startsByNode.computeIfPresent(node, (_, start) -> start.shutdown.resumedProcess == null ? start : null);
+        }
     }
 
     void onOpened(String node) {
