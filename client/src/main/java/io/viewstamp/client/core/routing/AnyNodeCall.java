@@ -162,6 +162,8 @@ abstract class AnyNodeCall {
         if (attemptNumber != attemptCount) {
             if (!response.hasFailure()) {
                 handleResponse(response, nowNanos);
+            } else if (connection != null && attempt == null) {
+                sendIfConnected(connection, nowNanos);
             }
             return;
         }
