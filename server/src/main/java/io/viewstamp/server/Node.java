@@ -219,7 +219,10 @@ public final class Node {
                     return;
                 }
                 witnessClient.claimShutdown(shutdown.get(), confirmed -> {
-                    confirmedPosition = confirmed ? shutdown.get().record().position() : null;
+                    if (confirmed) {
+                        confirmedPosition = shutdown.get().record().position();
+                        observer.onShutdownConfirmed();
+                    }
                     openStorage();
                 });
             });

@@ -237,7 +237,7 @@ public final class NodeInstance {
         AtomicInteger remainingCount = new AtomicInteger(loops.size());
         for (Loop loop : loops) {
             loop.stop(() -> {
-                if (loop.getIndex() < replicaLoops.size()) {
+                if (!loop.equals(transport.getControlLoop())) {
                     replicaLoops.get(loop.getIndex()).onStopped();
                 }
                 if (remainingCount.decrementAndGet() == 0) {

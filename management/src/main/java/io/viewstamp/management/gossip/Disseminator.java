@@ -35,7 +35,7 @@ public final class Disseminator {
     /** Every peer would send a starting node the same entries, so its pings start one exchange per this timeout. */
     private static final long FIRST_EXCHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
-    /** The same holds for the dozens of peers that connect after a split. Below the interval between probes. */
+    /** Limits duplicate entries from the peers that connect after a split. Below {@link Prober}'s tick. */
     private static final long EXCHANGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private record QueuedEntry(Entry entry, @Nullable String source) {}

@@ -132,8 +132,7 @@ public final class Prober {
         membership.advanceTime(Math.min(elapsedNanos, 2 * TICK_NANOS));
         expireProbes();
         int phase = (int) (tickCount++ % TICKS_PER_ROUND);
-        // Each response may start anti-entropy, so simultaneous probes would fetch the same entries from every
-        // neighbor.
+        // One response per tick starts anti-entropy. With simultaneous probes, the nearest neighbor would always win.
         List<String> neighbors = membership.getNeighbors();
         for (int index = phase; index < neighbors.size(); index += TICKS_PER_ROUND) {
             String neighbor = neighbors.get(index);

@@ -48,4 +48,7 @@ public interface NodeObserver {
 
     /** The node has loaded its state and accepts connections; repeated after each storage failure. */
     default void onOpened() {}
+
+    /** The witnesses have confirmed the clean shutdown that the disk records. */
+    default void onShutdownConfirmed() {}
 }

@@ -95,7 +95,9 @@ final class Machine {
                         this::measureDisk),
                 cluster.getMonitor().createObserver(process));
         instance = new Instance(process, runtime, node);
-        cluster.getMonitor().getShutdowns().onStarted(getName(), disk.readFile(ShutdownRecord.FILE_NAME), process);
+        cluster.getMonitor()
+                .getShutdowns()
+                .onStarted(getName(), disk.readFile(ShutdownRecord.FILE_NAME), disk.getReplacementCount(), process);
         if (exitAllowed || cluster.getMonitor().hasResumedFromCopy(getName())) {
             allowExit();
         }

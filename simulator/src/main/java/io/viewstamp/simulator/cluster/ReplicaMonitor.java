@@ -364,6 +364,11 @@ public final class ReplicaMonitor {
             }
 
             @Override
+            public void onShutdownConfirmed() {
+                shutdowns.onConfirmed(node);
+            }
+
+            @Override
             public void onStorageFailed(Throwable cause) {
                 if (process.isAlive()) {
                     scheduler.incrementCounter("node.storage_failed");

@@ -35,21 +35,27 @@ final class ShutdownInvariant {
         }
     }
 
-    private record Start(Shutdown shutdown, SimulatedProcess process) {}
+    private record Start(Shutdown shutdown, SimulatedProcess process, int diskReplacementCount, boolean confirmed) {}
 
     /** Called when {@code node} has written {@code record}. */
     void onShutdown(String node, byte[] record) {
         shutdownsByRecord.putIfAbsent(ByteBuffer.wrap(record), new Shutdown(node));
     }
 
-    void onStarted(String node, byte[] record, SimulatedProcess process) {
+    /** A confirmed start that was killed after it had consumed its record continues in the next process on that disk. */
+    void onStarted(String node, byte[] record, int diskReplacementCount, SimulatedProcess process) {
         Shutdown shutdown = shutdownsByRecord.get(ByteBuffer.wrap(record));
+        Start previous = startsByNode.remove(node);
         if (shutdown != null) {
-            startsByNode.put(node, new Start(shutdown, process));
-        } else {
-            // A process that ended between consuming the record and starting its replicas is continued by this one.
-            startsByNode.computeIfPresent(node, (_, start) -> start.shutdown.resumedProcess == null ? start : null);
+            startsByNode.put(node, new Start(shutdown, process, diskReplacementCount, false));
+        } else if (previous != null && previous.confirmed && previous.diskReplacementCount == diskReplacementCount) {
+            startsByNode.put(node, previous);
         }
+    }
+
+    void onConfirmed(String node) {
+        startsByNode.computeIfPresent(
+                node, (_, start) -> new Start(start.shutdown, start.process, start.diskReplacementCount, true));
     }
 
     void onOpened(String node) {

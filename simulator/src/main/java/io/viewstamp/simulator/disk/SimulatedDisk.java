@@ -35,6 +35,7 @@ public final class SimulatedDisk {
     private long failingOperation = -1;
     private Runnable onCrash = () -> {};
     private BiConsumer<String, byte[]> checkpointListener = (_, _) -> {};
+    private int replacementCount;
 
     /** A copy of the data directory. */
     public static final class Backup {
@@ -122,6 +123,7 @@ public final class SimulatedDisk {
     }
 
     public void wipe() {
+        replacementCount++;
         unmount();
         files.clear();
         durableFiles.clear();
@@ -251,5 +253,10 @@ public final class SimulatedDisk {
     void setWatermark(@Nullable Watermark watermark) {
         checkCrash();
         this.watermark = watermark;
+    }
+
+    /** Counts wipes and restored backups. */
+    public int getReplacementCount() {
+        return replacementCount;
     }
 }

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -140,7 +141,10 @@ class BufferBudgetTest extends ScriptedFailureTest {
         backups.forEach(backup -> cluster.getNode(backup).stallDisk(500));
         cluster.getNode(primary).disk.scheduleFailure(0);
 
-        remote.put("large", VALUE.repeat(5));
+        CompletableFuture<Long> write = remote.namespace.putAsync("large", VALUE.repeat(5));
+        cluster.waitUntil(
+                "the charge of the forwarded put", () -> budget.getBuffers().getUsed() > 0);
+        remote.await(write);
         cluster.runForMillis(30_000);
 
         assertThat(budget.getBuffers().getUsed()).isZero();
