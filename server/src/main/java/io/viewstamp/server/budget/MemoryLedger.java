@@ -234,8 +234,9 @@ public final class MemoryLedger {
         }
         // The mean keeps one log that cannot be freed from exempting all others.
         long thresholdBytes = Math.min(largestBytes / 2, plan.usage().logBytes() / accounts.size());
+        // A transfer's pin ends while writes are only delayed, or it would cause their refusal.
         return new LogLimits(
-                Math.max(1, thresholdBytes), plan.isExhausted() ? 0 : 1 + startBytes / 2 / accounts.size());
+                Math.max(1, thresholdBytes), plan.getSpareBytes() == 0 ? 0 : 1 + startBytes / 2 / accounts.size());
     }
 
     private long getDiskLimitBytes() {

@@ -143,8 +143,9 @@ class BufferBudgetTest extends ScriptedFailureTest {
 
         CompletableFuture<Long> write = remote.namespace.putAsync("large", VALUE.repeat(5));
         for (int step = 0; budget.getBuffers().getUsed() == 0; step++) {
- assertThat(step).as("steps until the put is charged").isLessThan(100_000);
- cluster.scheduler.runFor(Scheduler.MILLISECOND / 100); }
+            assertThat(step).as("steps until the put is charged").isLessThan(100_000);
+            cluster.scheduler.runFor(Scheduler.MILLISECOND / 100);
+        }
         remote.await(write);
         cluster.runForMillis(30_000);
 
