@@ -58,3 +58,8 @@ collections in 85 s, with pauses of up to 124 ms on a loaded machine. The alert 
 - Forced recovery reserves the size of the survivor's executed state, not what its uncommitted commands add.
 - The balancer does not move replicas away from a full node that is no heavier than the others.
 - The queues between nodes keep their own limit per connection. Write and download windows keep them short on a full node.
+
+## A transfer's pin
+
+A state transfer kept its source's log until 88% of the heap was in use, which is also where writes are refused. `MemoryBudgetTest` then saw 66 refusals on a node whose
+state was at 59% of its limit. The pin now ends at 85%, where writes are only delayed.

@@ -39,7 +39,7 @@ runtime directories sufficed. A stopping node refuses deposits, so nodes that st
 One case remains. If a majority of the witnesses hears nothing of a whole run, they confirm the shutdown before it. That run had to
 recover under a new incarnation, so the copy is the old incarnation with nothing forgotten, like a paused process that was replaced. It starts as
 a member, the crash vectors reject its messages, and it recovers. To refuse it outright, the earlier run would have to wait for its witnesses, which may be gone for good.
-For a minute after a confirmation, a superseded node therefore does not exit.
+For a minute after a confirmation, a superseded process therefore does not exit. If it is restarted before that, its successor may exit once.
 
 ## Checks
 
@@ -60,3 +60,6 @@ With the forgetting turned off, 2,500 seeds passed with 100 such replicas, so sa
 | A stopping node accepts deposits | not run | both |
 
 Random runs are slow to find the first two, because the next handshake usually makes the witnesses forget anyway.
+
+Seed 910028816 at 93d2303 failed in the remaining case, because the confirmed process was killed before its replicas started, and the check did not attribute
+its successor's resumption to the copy. A second reader found my first correction less strict. The check now follows a start only if it was confirmed and the disk is the same.

@@ -94,3 +94,22 @@ Turning off Netty's certificate compression gained nothing in six alternating ba
 Rereading the TLS files for each connection attempt was about 6% of the generator's time, which matters only with thousands of clients in a process.
 
 The client's handshake timeout exceeds the node's on purpose: the node's begins only when it accepts the connection.
+
+## Against d79eefa and `baseline`
+
+`bench forlane-third --faults kill,pause`, alternately on one 32-core VM. `--servers-from` gave the old nodes the new clients, so the client's own gains are on both sides.
+
+| Nodes | Kill (ms) | Pause (ms) | Stolen cores |
+|---|---|---|---|
+| d79eefa | 249, 217, 183 | 477, 367, 425 | At most 0.1 |
+| dd8a57e | 100, 89, 189 | 127, 115, 140 | At most 0.1 |
+| 42d2e6b, without TLS | 867, 724, 645 | 548, 354, 493 | 5-11 |
+| 5f37e83, without TLS | 205, 295, 294 | 235, 140, 175 | 1-9 |
+
+The second pair had a contended host, and supports no claim.
+
+On 60 machines, one run at 5f37e83 gave 332 ms after a kill, 291 after a pause and 655 after a partition; `docs/performance.md` has the rest. After the kill and the
+pause only the first second was slow, and after the partition two. Its log has intervals of 1 s and the clocks differ, so some slow operations fell into the second before
+each fault and are not counted. The nodes used 43 cores. The groups' view numbers rose by 39 before the first fault; whether by the balancer is not known.
+
+`mass-view-change` 1511 passed at bb74263 on an idle machine. Shortly before, beside a build, its last group served after 2.2 s and it failed.

@@ -303,3 +303,84 @@ nodes, the packets between nodes saturate the tunnels.
 All 600 nodes knew of the killed one within 0.5 s of the first. At 3c32644, an idle node cost about the same in a cluster of 600 nodes and
 3,000 namespaces as in one of 60 and 300: 4.6% of a core against 4.2%, 5.2 KB/s against 5.0, and 134 MB of RSS against 123.
 [journal/scale.md](scale.md) has the profile.
+
+## Published at 530fbc6
+
+### Failover at full load
+
+```sh
+bin/viewstamp-test bench forlane-dense --warm-up 33 --duration 10 --faults kill,pause,partition,restart-all --outage 5 --recovery 6
+bin/viewstamp-test bench forlane-third --warm-up 27 --duration 8 --faults kill,pause,partition,restart-all --outage 5 --recovery 6
+```
+
+Five nodes with 4 cores each hold 300 namespaces and 2 GB. Each fault hits the node that leads the busiest namespace. The *failover p99*
+covers all operations that are offered to that node's namespaces in the next 5 s.
+
+| Figure | `forlane-dense`: 9,000 workers, 145,000 ops/s | `forlane-third`: 3,000 workers, 48,000 ops/s, TLS | Target |
+|---|---|---|---|
+| Failover p99 after a kill (ms) | not measured | 132, 166, 140 † | 100, missed |
+| After a pause (ms) | not measured | 629, 219, 486 † | 200, missed |
+| After a partition (ms) | not measured | 572, 478, 408 † | 200, missed |
+| p99 of namespaces with only a backup on a killed node (ms) | not measured | 90-108 † | 50, missed |
+| The same on a paused or partitioned node (ms) | not measured | 26-156 † | 100, met in 4 of 6 |
+| p99 of the worst 5 s after the node returns (ms) | not measured | 11-31 † | 20, met in 6 of 9 |
+| From a restart of all nodes until the full rate succeeds (s) | not measured | 16, 16, 16 † | 8, missed |
+
+No session expired and no guarantee was violated. Operations failed only in the restart of all nodes. That outlasts the sessions' TTL, so
+the workers kept their sessions but nearly all grants ended.
+
+### Steady load and a deploy
+
+```sh
+bin/viewstamp-test bench forlane-dense --warm-up 33 --duration 10 --faults deploy --outage 5 --recovery 2
+```
+
+The load is 145,000 ops/s. After the steady period, a [deploy](../docs/benchmarks.md#faults) replaces all 9,000 workers in 60 s, and one of the five nodes
+is killed during it. No operation failed, no session expired, and no guarantee was violated.
+
+| Figure | Runs † | Target |
+|---|---|---|
+| Steady read p99; write p99 (ms) | 33, 16, 17; 38, 17, 19 | 5; 10, [missed](steady-tail.md) |
+| Server cores | 14.4, 13.5, 13.4 | 6, missed |
+| Grants for the 1,982 shards in sets; shards that changed their instance | 1,982; 0 in each | One per shard, met |
+| Time without an owner outside the failover: p50; p99 (ms) | 8, 4, 4; 140, 84, 31 | A p99 of 20, missed |
+| The longest such time within the failover (ms) | 142, 167, 116 | |
+| Failover p99 during the deploy (ms) | 614, 523, 503 | |
+
+### Fault scenarios
+
+The [scenarios](../docs/scenarios.md) run 60 nodes and 145,000 ops/s on the one VM, which saturates its CPU. `mass-view-change` ran three times, the others once.
+
+| `NAME` | Figure | Measured † | Target |
+|---|---|---|---|
+| `mass-view-change` | Failover p99 after 25 primaries are killed | 454, 520, 701 ms | 100 ms, missed |
+| | After they are paused | 488, 609, 629 ms | 500 ms, met in one run |
+| | Until every group serves | 0.4-0.7 s | 2 s, met |
+| `recovery-under-load` | From a rebooted node's launch until its 50 MB replica is normal; until all its replicas are loaded | 4.2 s; 14.7 s | Normal in 5 s, met |
+| | The same for a wiped node | 6.8 s; 12.7 s | Normal in 5 s, missed, which fails the scenario |
+| | From the wiped node's first connection; the rise of the group's p99 | 5.7 s; 2.4 times | 2 s; 2 times, both missed |
+| `split-heal` | From the end of the partition until all nodes agree | 4.7 s | 3 s, missed, which fails the scenario |
+
+### Scale
+
+These runs used 60 VMs for the nodes and 10 or 40 for the [generators](../docs/benchmarks.md#several-machines), each with 6 cores. Every row
+is one run, and the VMs' processors differ by up to a factor of 2. **The network limits these runs:** a VM's traffic passes through a
+user-space tunnel that saturates at about 100,000 packets/s, while the nodes' CPUs are a third idle.
+
+One node was killed at the peak of each run. The failover p99 covers its namespaces in the next 5 s. The other p99 is that of reads
+at the peak before the kill, as a range over 5 s intervals. No run had a violation.
+
+| Load † | ops/s at the peak | Read p99 | Failover p99 | Expired sessions | View numbers | Operations checked |
+|---|---|---|---|---|---|---|
+| `forlane` | The full 145,000 | 27-34 ms | 217 ms | 0 | 8 | 19.8 million |
+| `forlane` over 3,000 namespaces on 600 nodes, ten per VM | The full 145,000 | 54-105 ms | 199 ms | 0 | 196 | 19.7 million |
+| 4 times: 160,000 sessions | The full 580,000 | 1.8-2.8 s | 1.7 s | 0 | 3,800 | 29.9 million |
+| 10 times: 400,000 sessions, 40,000 shards | **95,000-450,000** of 1,450,000 | Infinite | Infinite | **355,092** | 41,497 | 74.8 million, from 38 of 40 generators |
+| 10 times, with `--event-loops 2` instead of 4 | 1,261,000-1,442,000 | Infinite | 9.7 s | 44,356 | 5,840 | 56.2 million |
+| 10 times, with 160 shared clients instead of 90,000 | 1,369,000-1,442,000 | Infinite | 6.9 s | 0 | 116 | 108.7 million |
+
+- **The targets of ten times the load and of a failover p99 of 100 ms are missed.** Far beyond the network's packet rate, tens of
+  thousands of separate clients keep replacing their connections and lose their sessions.
+- At 4 times the load the clients [send in batches](../docs/java-client.md#flow-control), which is most of their latency. 51 grants were lost.
+- View numbers beyond those of the killed node's 5 or 50 groups come mostly from false suspicions, as heartbeats share the tunnels.
+- The runs at 4 and 10 times the load have 3,000 namespaces, in 10 or 40 independent workloads, and at most 2 GB of values.

@@ -42,3 +42,22 @@ replaced was never sealed, so it could serve. A removed node would likewise coun
 Three rounds of 5,000 creations and deletions (names of 17 characters) on a development cluster, whose three nodes share a
 JVM and all hold the catalog, took the live heap from 43.0 MB to 64.1, 86.1 and 105.1 MB: 1.4 KB per namespace and node.
 The catalog grew by 156 bytes per name. The cost of a removed node, two gossip entries, was not measured.
+
+## A heal on a saturated machine
+
+`split-heal` allows 3 s until every node's status shows agreement. The nodes' logs showed it after about 2 s, but single status calls took up to 3 s.
+Each row is one run of seed 1513, so no single step's gain is established.
+
+| Change, cumulative | Other load | Agreement (s) |
+|---|---|---|
+| None (530fbc6) | None | 4.5 |
+| A young generation of at least 48 MB | Builds | 3.5 |
+| A recovering replica executes in slices | Builds | 3.6, 3.5 |
+| The client accepts the response to an attempt that has timed out | Tests on 6 cores | 4.5 |
+| Cheaper client timers, fewer probes, flat requests (5f37e83) | None | 4.3 |
+| Neighbors are probed in turn; no second attempt on the same connection | One or two cores | 3.1 |
+| A loading slice ends after 10 ms | None | 3.3 |
+| **At most five anti-entropy exchanges a second** (bb74263) | None | **2.5** |
+
+The slow nodes were mostly on the small side. Each starts an exchange with every one of the 45 peers that reconnect, and would receive the same entries from all. I inferred
+that from the code and from log times, not from a profile. I first blamed the replica loops of the restarted nodes; neither change to loading shortened the time.

@@ -120,3 +120,7 @@ sake of a killed node's exit.
 
 A recovering replica whose state was loaded also executed each 4 MiB of its transfer in one task. `StateLoader` now does that in slices. This was
 found by reading, while looking for the late status responses in `split-heal`. It did not shorten them (3.5 and 3.6 s), and its own gain is not measured.
+
+**The limit is still not met reliably.** On an otherwise idle machine, 5f37e83 passed with 3.7 and 4.4 s, and bb74263 failed with 5.6 and 7.8 s. Before any fault, the group's
+p99 was 101 ms in the first run and 714 ms in the second; steal time was not recorded. The node needs about 3 s of CPU time and gets 0.7 cores or less. In the failed
+run the large replica finished last, because its precedence ends after 2 s.

@@ -127,3 +127,10 @@ Ten nodes per VM, compiled with C1 only. The idle figures are from 3c32644, on 4
 Under the load of `forlane`, the median VM used 3.9 of 6 cores, and the control loops 2.9% of a core per node. Nodes logged 7 false
 suspicions in the measured 30 s, and 398 during the set-up. The first node declared the killed one dead after 4.2 s, and all
 599 knew within 0.5 s more. An earlier run with a warm-up of 15 s instead of 60 had 1,057 view numbers, without a failed operation.
+
+## With the new serving path
+
+5f37e83 ran on nodes with 4 cores instead of 6, and with TLS, so its rows in `docs/performance.md` are no direct comparison. Four times the load had a p99 of 664 ms, formerly 1.8-2.8 s.
+At ten times, the ten generators whose logs were written kept about 85% of their rate, but 1,647 of the 90,000 sessions of the nine that reported expired. Over 1% of operations failed at a fifth
+of that rate already, and the one generator whose summary was read ran 2 s late. The other 31 did not report in time, so these figures may flatter. Nothing was profiled.
+With 600 nodes, status surveys were incomplete, so that run has neither a failover p99 nor a count of view changes.

@@ -133,9 +133,10 @@ had all clients of the hottest namespace, so it may be part of the remaining tim
 - The late renewals of a namespace without a majority postponed expiry in the node's other namespaces, so a dead worker stayed leader
   (seed 730069358). Only a renewal that the member can serve or forward now counts.
 
-## Open regressions
+## Regressions
 
-The full-size scenarios passed at 34dcaea. Their histories still have no violation, but they now exceed time limits. The causes are unknown.
+The full-size scenarios passed at 34dcaea. Their histories still have no violation, but they then exceeded time limits. [recovery-time.md](recovery-time.md#the-pause-goal-of-8-ms)
+and [gossip.md](gossip.md#a-heal-on-a-saturated-machine) have the causes.
 
 | Scenario, seed | Commit | Other load | Result |
 |---|---|---|---|

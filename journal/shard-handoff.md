@@ -66,3 +66,17 @@ A list of classes to load would not link the lambdas, and would go out of date. 
 - **A priority for resignations.** The delays were pauses and late loops, which no order of requests shortens.
 
 **A wrong guess.** The generators logged every replacement synchronously on their event loops. That is silenced, but the next two runs were worse than the one before.
+
+## At full size
+
+`forlane-dense` with `--stages`, alternately on one 32-core VM. Every run made 1,982 grants for 1,982 shards. The first of 530fbc6 had 0.5 stolen cores.
+
+| p99 (ms) | 530fbc6 | 5f37e83 |
+|---|---|---|
+| Without an owner, outside the failover | 108, 43, 59 | 77, 96, 58 |
+| Before the kill; during the node's return; after it | | 40, 27, 26; 109, 126, 75; 50, 42, 55 |
+| Of the slowest 1%, behind a late loop of the primary | | 75, 59, 41 |
+| A plain write in the steady period | 49, 22, 20 | 58, 39, 44 |
+
+**The target is missed by 3 to 5 times, and before the kill by 1.3 to 2.** The bottleneck is the primary's busy event loop, as for every write; [separate-clients.md](separate-clients.md)
+has the designs that tried to relieve it. The steady p99 is about twice that of 530fbc6. The cause is not known; the spreading of clients, `SyncPacer` and the collector's options are candidates.
