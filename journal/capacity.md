@@ -263,3 +263,15 @@ violation, and ZGC logged no allocation stall. "Host delay" is how long the VM's
 
 **G1 stays.** ZGC's read p99 was 0.74, 1.20 and 1.32 times G1's, so it was lower only beside the run that the host disturbed, and it needs
 22 GiB more memory. On this saturated machine, removing the nodes' pauses does not lower the p99.
+
+## With flat requests, against d79eefa
+
+`bench capacity --duration 2s --warm-up 10s`, alternately on one 32-core VM, each commit with its own client. The first run of 5f37e83 had 1.3 stolen cores.
+
+| Thousands of ops/s | d79eefa | 5f37e83 |
+|---|---|---|
+| At p99 10 ms | 378, 483, 571 | 182, 371, 337 |
+| Saturated | 931, 1,029, 1,075 | 803, 1,032, 940 |
+
+The rate at 10 ms has fallen, and the cause is not known. The last passing steps had a p99 of only 4-6 ms, and the runs had 7-13 view changes without a fault,
+so single events may end the search early. d79eefa reached 407-674 on other VMs.
