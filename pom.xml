@@ -19,6 +19,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>security</module>
     <module>timing</module>
@@ -73,6 +74,12 @@
         <groupId>io.viewstamp</groupId>
         <artifactId>viewstamp-timing</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.viewstamp</groupId>
