@@ -30,7 +30,7 @@ final class GroupRecovery {
         for (String member : context.getOtherMembers()) {
             if (!participants.contains(member)) {
                 lostMembers.add(member);
-                metadata.incarnations[context.getMembers().indexOf(member)]++;
+                context.lossDeclarations.excludeMember(member);
             }
         }
         context.transitions.promiseView(

@@ -55,6 +55,7 @@ final class MessageDispatcher {
 
     void dispatch(String sender, Envelope envelope) {
         Message message = envelope.message();
+        context.lossDeclarations.onMemberReturned(sender);
         // Checkpoint chunks are committed state, so a download continues across views and epochs.
         if (message instanceof CheckpointChunk chunk) {
             if (context.download != null) {
@@ -156,9 +157,12 @@ final class MessageDispatcher {
         if (incarnation <= metadata.incarnations[index]) {
             return;
         }
+        String member = context.getMembers().get(index);
+        if (!LossDeclarations.isExclusion(metadata.incarnations[index], incarnation)) {
+            context.lossDeclarations.onMemberReturned(member);
+        }
         metadata.incarnations[index] = incarnation;
         context.state.persist();
-        String member = context.getMembers().get(index);
         if (!member.equals(context.self)) {
             transitions.getRole().onIncarnationChanged(member);
             return;
@@ -220,9 +224,6 @@ final class MessageDispatcher {
     }
 
     private void respondToRecovery(String sender, Recovery request) {
-        if (metadata.declaredLost.remove(sender)) {
-            context.state.persist();
-        }
         Role role = transitions.getRole();
         if (role instanceof Backup && context.isPrimary(sender)) {
             transitions.startViewChange(context.health.findSuccessorView(

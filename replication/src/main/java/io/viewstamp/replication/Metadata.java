@@ -43,7 +43,7 @@ final class Metadata {
      */
     boolean nextEpochRequiresRecovery;
 
-    /** Members whose state an operator has declared lost, in this epoch. */
+    /** Members whose state an operator has declared lost in this epoch, and that have not returned since. */
     final TreeSet<String> declaredLost = new TreeSet<>();
 
     Metadata(Configuration configuration, Mode mode) {

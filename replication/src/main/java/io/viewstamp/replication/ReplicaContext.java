@@ -22,6 +22,7 @@ final class ReplicaContext {
     final MemberHealth health;
     final Transitions transitions;
     final ReadBarriers readBarriers;
+    final LossDeclarations lossDeclarations;
 
     /** Outlives roles and transfers: a checkpoint is committed state, valid in every later view and epoch. */
     @Nullable
@@ -47,6 +48,7 @@ final class ReplicaContext {
         health = new MemberHealth(host, clock);
         readBarriers = new ReadBarriers(host, clock);
         transitions = new Transitions(this);
+        lossDeclarations = new LossDeclarations(this);
     }
 
     List<String> getMembers() {

@@ -69,7 +69,10 @@ public final class ViewstampedReplica implements Replica {
     }
 
     private void markRecoveryRequired(StoredReplica.Condition condition) {
-        metadata.stateLost |= condition != StoredReplica.Condition.UNVERIFIED;
+        if (condition != StoredReplica.Condition.UNVERIFIED) {
+            metadata.stateLost = true;
+            metadata.declaredLost.clear();
+        }
         switch (metadata.mode) {
             case MEMBER, RECOVERING -> metadata.mode = Mode.RECOVERING;
             case LEARNER ->
@@ -132,6 +135,7 @@ public final class ViewstampedReplica implements Replica {
         if (!(transitions.getRole() instanceof Primary primary && primary.isServing())) {
             context.readBarriers.checkTimeout();
         }
+        context.lossDeclarations.probeMembers();
         stateSource.releaseExpiredPins();
         state.packCommittedEntries();
         trimLog();

@@ -1,0 +1,50 @@
+package io.viewstamp.replication;
+
+import io.viewstamp.replication.Message.TransferProbe;
+
+/**
+ * Maintains {@link Metadata#declaredLost}. A declaration lets a group recovery omit a member, so it must end once that
+ * member can hold state again: when a message from it arrives, or a crash vector shows that it has begun a recovery. A
+ * recovery registers its incarnation with f+1 other members, so one of them tells a member whose disk is an old copy.
+ */
+final class LossDeclarations {
+    /** What a group recovery adds to the incarnation of a member that it omits. The member's own recovery adds 1. */
+    private static final long EXCLUSION_INCREMENT = 1 << 20;
+
+    private final ReplicaContext context;
+    private final Metadata metadata;
+    private final RetryTimer probeTimer;
+
+    LossDeclarations(ReplicaContext context) {
+        this.context = context;
+        metadata = context.metadata;
+        probeTimer = new RetryTimer(context.clock);
+    }
+
+    /** Returns true if only exclusions lead from {@code incarnation} to {@code laterIncarnation}. */
+    static boolean isExclusion(long incarnation, long laterIncarnation) {
+        return (laterIncarnation - incarnation) % EXCLUSION_INCREMENT == 0;
+    }
+
+    /** Voids the votes of {@code member}. */
+    void excludeMember(String member) {
+        metadata.incarnations[context.getMembers().indexOf(member)] += EXCLUSION_INCREMENT;
+        context.state.persist();
+    }
+
+    void onMemberReturned(String member) {
+        if (metadata.declaredLost.remove(member)) {
+            context.state.persist();
+        }
+    }
+
+    /** A declaration can arrive after the member's return, and an idle member sends nothing unless it is asked. */
+    void probeMembers() {
+        if (!metadata.declaredLost.isEmpty() && probeTimer.pollExpired()) {
+            var probe = new TransferProbe(context.host.getRandom().nextLong() | 1);
+            metadata.declaredLost.stream()
+                    .filter(context.host::isReachable)
+                    .forEach(member -> context.send(member, probe));
+        }
+    }
+}
