@@ -1,6 +1,7 @@
 package io.viewstamp.storage;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 
 /**
  * A reference-counted checkpoint file; the creator holds the first reference. Its name is unique, so it is never
@@ -8,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class CheckpointFile {
     static final String NAME_PREFIX = "checkpoint-";
+    private static final Pattern NAME_PATTERN = Pattern.compile(NAME_PREFIX + "\\d+-\\d+-\\d+\\.\\d+");
 
     private final String name;
     private final long groupId;
@@ -19,6 +21,10 @@ final class CheckpointFile {
         this.name = name;
         this.groupId = groupId;
         this.opNumber = opNumber;
+    }
+
+    static boolean isCheckpointName(String name) {
+        return NAME_PATTERN.matcher(name).matches();
     }
 
     String getName() {

@@ -41,6 +41,13 @@ record FrameHeader(
         return inRange ? header : null;
     }
 
+    /** Returns true if {@code bytes} is no valid header, but has the {@code runId} or {@code sequence} of one. */
+    static boolean isDamagedHeader(byte[] bytes, long runId, long sequence) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        return (buffer.getLong(0) == runId || buffer.getLong(Long.BYTES) == sequence)
+                && decode(buffer, 0, runId) == null;
+    }
+
     void encode(byte[] frame) {
         Checksums.appendSeal(ByteBuffer.wrap(frame)
                 .putLong(runId)

@@ -22,7 +22,7 @@ final class FrameIndex {
     FrameIndex(DataDirectory directory, List<String> fileNames, Manifest manifest) throws IOException {
         this.manifest = manifest;
         for (String name : fileNames) {
-            if (name.startsWith(SegmentPool.getNamePrefix(manifest.runNumber()))) {
+            if (SegmentPool.isSegmentOfRun(name, manifest.runNumber())) {
                 try (DataFile file = directory.openForReading(name)) {
                     scanSegment(name, file);
                 }
@@ -77,6 +77,29 @@ final class FrameIndex {
     /** Returns true if the segment after the last frame is absent, truncated or unreadable, so frames may be lost. */
     boolean isTailSegmentMissing() {
         return frames.isEmpty() || !completeFiles.contains(getSuccessorFileName(frames.getLast()));
+    }
+
+    /** Returns true if a sequence occurs twice, as after a segment was copied over another. */
+    boolean hasDuplicateFrames() {
+        return frames.stream()
+                        .mapToLong(frame -> frame.header.sequence())
+                        .distinct()
+                        .count()
+                < frames.size();
+    }
+
+    /** Returns true if the block after the last frame holds a damaged header. Requires the tail segment. */
+    boolean hasDamagedTailHeader(DataDirectory directory) throws IOException {
+        Frame last = frames.getLast();
+        int blockSizeBytes = manifest.blockSizeBytes();
+        long blockCount = Math.ceilDiv(FrameHeader.SIZE_BYTES + last.header.payloadSizeBytes(), blockSizeBytes);
+        long position =
+                last.header.nextSegmentNumber() == FrameHeader.NONE ? last.position + blockCount * blockSizeBytes : 0;
+        byte[] bytes = new byte[FrameHeader.SIZE_BYTES];
+        try (DataFile file = directory.openForReading(getSuccessorFileName(last))) {
+            return !file.tryRead(position, bytes, 0, bytes.length)
+                    || FrameHeader.isDamagedHeader(bytes, manifest.runId(), getLastSequence() + 1);
+        }
     }
 
     private String getSuccessorFileName(Frame frame) {

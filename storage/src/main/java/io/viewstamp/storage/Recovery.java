@@ -64,7 +64,7 @@ final class Recovery {
         nextRunNumber = 1
                 + Math.max(manifest == null ? 0 : manifest.runNumber(), watermark == null ? 0 : watermark.runNumber());
         for (String name : fileNames) {
-            if (name.startsWith(SegmentPool.NAME_PREFIX) || name.startsWith(CheckpointFile.NAME_PREFIX)) {
+            if (SegmentPool.isSegmentName(name) || CheckpointFile.isCheckpointName(name)) {
                 obsoleteFiles.add(name);
             }
         }
@@ -81,7 +81,7 @@ final class Recovery {
             LOG.error("{} is older than {}, which this node has already synced", directory, watermark);
         }
         for (ReplayedGroup group : replayedGroups.values()) {
-            group.applyVerdict(verdict, options.trustDisk());
+            group.applyVerdict(verdict);
             verifyCheckpoint(group);
             WalRecord.Rewrite rewrite = group.createRewrite();
             if (rewrite != null) {
@@ -126,6 +126,7 @@ final class Recovery {
                 .filter(frame -> usable == null || frame.header().sequence() <= usable.frameSequence())
                 .toList();
         usedSegments.addAll(index.getUsedFileNames());
+        long intactSequence;
         try (WalReader reader = new WalReader(directory, frames, manifest.firstFrameSequence())) {
             reader.readRecords(record -> {
                 applyRecord(record);
@@ -134,8 +135,8 @@ final class Recovery {
             if (usable != null && index.getLastSequence() > usable.frameSequence()) {
                 addUnsyncedReferences(index.getFramesOfRecordsAfter(usable.frameSequence()));
             }
-            long intactSequence = reader.getIntactSequence();
-            if (reader.isMalformed() || intactSequence < syncedSequence) {
+            intactSequence = reader.getIntactSequence();
+            if (reader.isMalformed() || index.hasDuplicateFrames() || intactSequence < syncedSequence) {
                 return Condition.CORRUPT;
             }
             if (usable != null && intactSequence == usable.frameSequence()) {
@@ -151,7 +152,20 @@ final class Recovery {
         boolean laterFrameExisted = watermark != null
                 && watermark.runId() == manifest.runId()
                 && watermark.isRevokedAfter(index.getLastSequence());
-        return usable != null || laterRunExisted || laterFrameExisted ? Condition.STALE : Condition.UNVERIFIED;
+        if (usable != null || laterRunExisted || laterFrameExisted) {
+            return Condition.STALE;
+        }
+        if (!options.trustDisk()) {
+            return Condition.UNVERIFIED;
+        }
+        // A torn write looks the same as damage to a frame that was reported durable.
+        if (intactSequence < index.getLastSequence() || index.hasDamagedTailHeader(directory)) {
+            LOG.warn(
+                    "The last frame of the write-ahead log in {} is torn or damaged, so the disk is not trusted",
+                    directory);
+            return Condition.UNVERIFIED;
+        }
+        return Condition.CURRENT;
     }
 
     private void addUnsyncedReferences(List<Frame> frames) throws IOException {
@@ -197,8 +211,8 @@ final class Recovery {
     /** Frees the segments of interrupted starts, whose names the new run may need. */
     private void deleteOtherRuns(@Nullable Manifest manifest) throws IOException {
         for (String name : fileNames) {
-            if (name.startsWith(SegmentPool.NAME_PREFIX)
-                    && (manifest == null || !name.startsWith(SegmentPool.getNamePrefix(manifest.runNumber())))) {
+            if (SegmentPool.isSegmentName(name)
+                    && (manifest == null || !SegmentPool.isSegmentOfRun(name, manifest.runNumber()))) {
                 directory.delete(name);
                 obsoleteFiles.remove(name);
             }

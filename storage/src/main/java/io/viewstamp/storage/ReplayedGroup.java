@@ -47,13 +47,11 @@ final class ReplayedGroup {
     }
 
     /** Adds the verdict on the whole directory to the one that an earlier start recorded. */
-    void applyVerdict(Condition verdict, boolean trustDisk) {
+    void applyVerdict(Condition verdict) {
         condition = Collections.max(List.of(condition, verdict));
         long opNumber = checkpointOpNumber + entries.size();
         if (condition == Condition.CORRUPT || checkpointOpNumber < 0 || opNumber < 0) {
             discardState();
-        } else if (condition == Condition.UNVERIFIED && trustDisk) {
-            condition = Condition.CURRENT;
         }
     }
 

@@ -6,13 +6,15 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 
 /**
  * Supplies segment files whose blocks are all written and durable, so that a WAL sync updates no file system metadata.
  * Files are recycled under the same name: frames, not names, give the order. Thread-safe.
  */
 final class SegmentPool {
-    static final String NAME_PREFIX = "wal-";
+    private static final String NAME_PREFIX = "wal-";
+    private static final Pattern NAME_PATTERN = Pattern.compile(NAME_PREFIX + "-?\\d+-(0|[1-9]\\d*)");
 
     private final DataDirectory directory;
     private final TaskRunner tasks;
@@ -36,7 +38,16 @@ final class SegmentPool {
         return getNamePrefix(runNumber) + segmentNumber;
     }
 
-    static String getNamePrefix(long runNumber) {
+    /** Returns false for a name that only resembles a segment's, such as that of a copy. */
+    static boolean isSegmentName(String name) {
+        return NAME_PATTERN.matcher(name).matches();
+    }
+
+    static boolean isSegmentOfRun(String name, long runNumber) {
+        return isSegmentName(name) && name.startsWith(getNamePrefix(runNumber));
+    }
+
+    private static String getNamePrefix(long runNumber) {
         return NAME_PREFIX + runNumber + "-";
     }
 

@@ -3,7 +3,7 @@ package io.viewstamp.storage;
 /**
  * Settings of a {@link Storage}. All but {@code nodeName} may change between runs.
  *
- * @param trustDisk reports an intact disk as current even without a watermark
+ * @param trustDisk reports an intact disk as current even without a watermark; each batch of writes then needs two syncs
  * @param blockSizeBytes the alignment of WAL writes; a multiple of the disk's sector size
  * @param retainedSegmentCount no group is asked to rewrite while the WAL has at most this many segments
  */

@@ -38,6 +38,7 @@ final class WriteAheadLog implements Closeable {
     private final LiveRecords liveRecords = new LiveRecords();
     private boolean started;
     private long encodedWriteSequence;
+    private long syncedWriteSequence;
     private long durableWriteSequence;
 
     private record Write(
@@ -142,6 +143,9 @@ final class WriteAheadLog implements Closeable {
             writeRecord(record, 0);
         }
         writer.syncFrame();
+        if (options.trustDisk()) {
+            writer.syncFrame();
+        }
         if (tasks.isStopped()) {
             return;
         }
@@ -173,8 +177,11 @@ final class WriteAheadLog implements Closeable {
         if (!started || !tasks.advanceWatermark(frameSequence)) {
             return;
         }
-        if (encodedWriteSequence > durableWriteSequence) {
-            durableWriteSequence = encodedWriteSequence;
+        // Only a later frame reveals that a frame was erased, and no recovery makes up for that on a trusted disk.
+        long writeSequence = options.trustDisk() ? syncedWriteSequence : encodedWriteSequence;
+        syncedWriteSequence = encodedWriteSequence;
+        if (writeSequence > durableWriteSequence) {
+            durableWriteSequence = writeSequence;
             listener.onDurable(durableWriteSequence);
         }
         long nowNanos = environment.nanoClock().getAsLong();
