@@ -52,12 +52,29 @@ class FeatureLevelTest {
     }
 
     @Test
-    void deadNodeLimitsClusterLevelUntilReplacementTimeout() {
-        addOutdatedNode().kill();
-        cluster.runFor(TestNode.REPLACEMENT_TIMEOUT.minusSeconds(1));
+    void deadNodeLimitsClusterLevelUntilItsRemoval() {
+        TestNode outdatedNode = addOutdatedNode();
+        outdatedNode.kill();
+        cluster.runFor(TestNode.REPLACEMENT_TIMEOUT.plusSeconds(15));
         assertClusterLevel(1);
-        cluster.runFor(ofSeconds(15));
+
+        cluster.getNode(1).manager.setNodeIntent(outdatedNode.name, NodeIntent.REMOVED);
+        cluster.runFor(ofSeconds(5));
         assertClusterLevel(TestNode.CURRENT_LEVEL);
+    }
+
+    @Test
+    void restartedNodeRemembersADowngrade() {
+        TestNode downgradedNode = cluster.getNode(5);
+        downgradedNode.kill();
+        downgradedNode.featureLevel = 1;
+        downgradedNode.start();
+        cluster.runFor(ofSeconds(2));
+
+        cluster.getNode(2).kill();
+        cluster.getNode(2).start();
+
+        assertClusterLevel(1);
     }
 
     private TestNode addOutdatedNode() {

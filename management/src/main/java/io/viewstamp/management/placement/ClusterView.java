@@ -52,11 +52,11 @@ public record ClusterView(
         return membership.getFeatureLevel(node) >= featureLevel;
     }
 
-    /** Returns the lowest feature level among the nodes, except those whose replicas are being replaced. */
+    /** Returns the lowest feature level among the nodes, except removed ones: any other node may return. */
     public int computeFeatureLevel() {
         int level = membership.getOwnEntry().getFeatureLevel();
         for (MemberEntry entry : membership.getEntries()) {
-            if (entry.getFeatureLevel() < level && !needsReplacement(entry.getName())) {
+            if (entry.getFeatureLevel() < level && intents.getNodeIntent(entry.getName()) != NodeIntent.REMOVED) {
                 level = membership.getFeatureLevel(entry.getName());
             }
         }
