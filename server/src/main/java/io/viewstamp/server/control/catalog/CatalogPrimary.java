@@ -87,6 +87,7 @@ final class CatalogPrimary {
     /** Stops background work. Steps in progress end with their next catalog operation. */
     void close() {
         closed = true;
+        store.close();
     }
 
     CompletableFuture<Reply> handle(CatalogRequest request) {

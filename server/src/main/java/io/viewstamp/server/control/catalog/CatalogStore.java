@@ -51,6 +51,7 @@ final class CatalogStore {
     private long groupIdLimit;
     private long groupIdReservationRevision;
     private CompletableFuture<Empty> groupIdReservation = Futures.completeEmpty();
+    private boolean closed;
 
     /** @param revision the modification revision; 0 if the name has no record */
     record Entry(String namespace, NamespaceRecord record, long revision) {}
@@ -59,6 +60,11 @@ final class CatalogStore {
         this.context = context;
         this.localGroups = localGroups;
         this.catalogId = catalogId;
+    }
+
+    /** Fails all later operations, so that no workflow competes with those of a later view on the same node. */
+    void close() {
+        closed = true;
     }
 
     /** Returns true if an earlier catalog was lost, so that a name without a record may have a history. */
@@ -235,6 +241,11 @@ final class CatalogStore {
 
     /** Earlier steps of the calling workflow may have committed, so a lost primary role is OUTCOME_UNKNOWN. */
     private CompletableFuture<Response> call(Request.Builder request) {
+        if (closed) {
+            return CompletableFuture.failedFuture(new ControlException(
+                    FailureCode.OUTCOME_UNKNOWN,
+                    "the catalog's view on node " + context.identity().name() + " has ended"));
+        }
         CompletableFuture<Response> response = new CompletableFuture<>();
         localGroups.callLocalGroup(request.setId(1).setGroupId(catalogId).build(), response::complete);
         return Futures.explainFailure(

@@ -22,6 +22,7 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.ActiveGroup;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.rpc.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -42,6 +43,9 @@ final class NamespaceLifecycle {
 
     /** The wait for grants is longer by this fraction, which covers the drift between clocks. */
     private static final int CLOCK_DRIFT_DIVISOR = 20;
+
+    /** A change of the catalog's primary repeats at most this much of the wait for grants. */
+    private static final long WAIT_STEP_MILLIS = 500;
 
     private final ControlContext context;
     private final CatalogStore store;
@@ -279,23 +283,59 @@ final class NamespaceLifecycle {
         if (!entry.record().getActive().getDeleting()) {
             return completedFuture(entry);
         }
+        if (entry.record().getActive().hasSeal()) {
+            return awaitGrantExpiry(entry);
+        }
         return writeToGroup(entry, Command.newBuilder().setSeal(Empty.getDefaultInstance()), "sealed")
                 .thenCompose(result -> {
                     NamespaceInfo info = result.getNamespaceInfo();
                     long ttlMillis = info.getLongestGrantTtlMillis();
-                    NamespaceRecord.Builder update = entry.record().toBuilder()
-                            .clearActive()
-                            .setSealedRequestToken(entry.record().getActive().getRequestToken())
-                            .setSealedRevision(
-                                    Math.max(info.getRevision(), entry.record().getSealedRevision()));
+                    NamespaceRecord.Builder update = entry.record().toBuilder();
+                    update.getActiveBuilder()
+                            .getSealBuilder()
+                            .setRevision(info.getRevision())
+                            .setRemainingWaitMillis(ttlMillis + ttlMillis / CLOCK_DRIFT_DIVISOR);
                     LOG.info(
                             "Sealed namespace {}; its name is free once grants expire, in {} ms",
                             entry.namespace(),
                             ttlMillis);
-                    return context.scheduler()
-                            .sleep(ttlMillis + ttlMillis / CLOCK_DRIFT_DIVISOR)
-                            .thenCompose(_ -> store.update(entry, update));
+                    return store.update(entry, update);
+                })
+                .thenCompose(this::awaitGrantExpiry);
+    }
+
+    /** Waits out the grants of a sealed group, and frees its name. */
+    private CompletableFuture<Entry> awaitGrantExpiry(Entry sealed) {
+        long waitMillis = sealed.record().getActive().getSeal().getRemainingWaitMillis();
+        CompletableFuture<Entry> result = new CompletableFuture<>();
+        runWaitStep(sealed, context.scheduler().computeDeadline(waitMillis), result);
+        return result;
+    }
+
+    /** Stores the remaining time, not a deadline, because the clocks of two primaries are unrelated. */
+    private void runWaitStep(Entry entry, long deadlineNanos, CompletableFuture<Entry> result) {
+        if (!entry.record().hasActive()) {
+            result.complete(entry);
+            return;
+        }
+        Scheduler scheduler = context.scheduler();
+        CompletableFuture<Entry> step = scheduler
+                .sleep(Math.min(WAIT_STEP_MILLIS, scheduler.getRemainingMillis(deadlineNanos)))
+                .thenCompose(_ -> {
+                    ActiveGroup active = entry.record().getActive();
+                    NamespaceRecord.Builder update = entry.record().toBuilder();
+                    long remainingMillis = scheduler.getRemainingMillis(deadlineNanos);
+                    if (remainingMillis > 0) {
+                        update.getActiveBuilder().getSealBuilder().setRemainingWaitMillis(remainingMillis);
+                    } else {
+                        update.clearActive()
+                                .setSealedRequestToken(active.getRequestToken())
+                                .setSealedRevision(
+                                        Math.max(active.getSeal().getRevision(), update.getSealedRevision()));
+                    }
+                    return store.update(entry, update);
                 });
+        scheduler.consume(step, updated -> runWaitStep(updated, deadlineNanos, result), result::completeExceptionally);
     }
 
     private CompletableFuture<CommandResult> writeToGroup(Entry entry, Command.Builder command, String outcome) {
