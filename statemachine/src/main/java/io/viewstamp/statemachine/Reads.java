@@ -241,6 +241,7 @@ final class Reads {
     void tick() {
         if (!streams.isEmpty() && state.isActive() && context.getNanoTime() - lastProbeNanos >= PROBE_INTERVAL_NANOS) {
             lastProbeNanos = context.getNanoTime();
+            streams.resumePausedStreams();
             context.awaitCurrentState(streams::reportProgress);
         }
     }

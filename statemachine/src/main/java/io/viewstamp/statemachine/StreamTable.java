@@ -135,6 +135,15 @@ final class StreamTable {
         catchUpSlicer.drainQueue();
     }
 
+    /** Bounds the delay of a stream whose caller has become writable without a notification. */
+    void resumePausedStreams() {
+        for (Caller caller : List.copyOf(streamsByCaller.keySet())) {
+            if (caller.isWritable()) {
+                onCallerWritable(caller);
+            }
+        }
+    }
+
     void reportProgress() {
         watches.reportProgress();
     }

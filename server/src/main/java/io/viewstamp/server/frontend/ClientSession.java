@@ -365,6 +365,8 @@ public final class ClientSession implements ChannelListener {
         private long windowBytes = SEND_WINDOW_BYTES;
         private long uncreditedBytes;
         private long unreportedBytes;
+        /** A stream may have paused. The window can also reopen because it grows, so no credit need cross its limit. */
+        private boolean isNotificationDue;
 
         LoopSource(ReplicaLoop replicaLoop) {
             this.replicaLoop = replicaLoop;
@@ -400,15 +402,16 @@ public final class ClientSession implements ChannelListener {
         }
 
         private void onCredit(long creditBytes) {
-            boolean wasWritable = isWritable();
             uncreditedBytes -= creditBytes;
-            if (!wasWritable && isWritable()) {
+            if (isNotificationDue && isWritable()) {
+                isNotificationDue = false;
                 notifyWritable();
             }
         }
 
         @Override
         public boolean isWritable() {
+            isNotificationDue |= uncreditedBytes >= windowBytes;
             return uncreditedBytes < windowBytes;
         }
 

@@ -1,0 +1,21 @@
+# Watches and grants stop after a shortage of buffers
+
+**Found by** three independent testers (models), on real processes without any fault.
+
+**Symptom.** After a burst of large writes, some watches delivered neither events nor an error, and elections were granted
+to live sessions that never learned of it.
+
+**Cause.** A connection's send window shrinks from 512 to 16 KiB while `buffer_bytes` is scarce. Streams pause when it is
+full, and resumed only when a credit changed it from full to open. A response that was sent after the shortage enlarged
+the window, so no credit saw that change.
+
+**Fix.** `ClientSession` remembers that it has reported a full window, and notifies at the next credit that finds it open. A
+full window always has a credit outstanding. Independently, `Reads` resumes the paused streams of writable connections
+once a second, so any other lost notification costs a second.
+
+**Failed attempts.** Two tests passed without the fix: shortages at random times under load, and a shortage caused by the
+watcher's own puts. The credit normally arrives before the next response, so the test must withhold it by pausing the client.
+
+**Tests.** `BufferShortageTest` and `PausedStreamTest`.
+
+**Cost.** One pass over a group's streams per second.
