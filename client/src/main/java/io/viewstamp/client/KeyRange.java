@@ -9,6 +9,7 @@ import io.viewstamp.protocol.Limits;
  */
 public record KeyRange(ByteString start, ByteString end) {
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+    private static final KeyRange EMPTY = between(new byte[] {1}, new byte[] {1});
 
     public static KeyRange all() {
         return new KeyRange(ZERO_BYTE, ZERO_BYTE);
@@ -62,11 +63,17 @@ public record KeyRange(ByteString start, ByteString end) {
 
     /** Returns the part of this range after {@code key}. */
     public KeyRange startAfter(ByteString key) {
+        if (ByteString.unsignedLexicographicalComparator().compare(key, start) < 0) {
+            return this;
+        }
+        if (end.isEmpty()) {
+            return EMPTY;
+        }
         if (key.size() < Limits.MAX_KEY_BYTES) {
             return new KeyRange(key.concat(ZERO_BYTE), end);
         }
         // No longer key exists, so the successor is the first key without this prefix.
-        ByteString successor = prefix(key).end;
-        return successor.equals(ZERO_BYTE) ? new KeyRange(key, key) : new KeyRange(successor, end);
+        ByteString successor = prefix(key.substring(0, Limits.MAX_KEY_BYTES)).end;
+        return successor.equals(ZERO_BYTE) ? EMPTY : new KeyRange(successor, end);
     }
 }
