@@ -113,7 +113,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Sets where futures complete and listeners run. The default is shared pools of daemon threads. */
+    /** Sets where futures complete and listeners run. The default is a shared pool of daemon threads. */
     public ClientBuilder callbackExecutor(Executor callbackExecutor) {
         this.callbackExecutor = callbackExecutor;
         return this;
@@ -169,7 +169,10 @@ public final class ClientBuilder {
         RandomGenerator randomSource = random != null ? random : new SplittableRandom(new SecureRandom().nextLong());
         if (loop != null && transport != null) {
             return new DefaultClient(
-                    new ClientCore(settings, loop, transport, randomSource), callbackExecutor, connectionListener);
+                    new ClientCore(settings, loop, transport, randomSource),
+                    callbackExecutor,
+                    connectionListener,
+                    /* isSimulated= */ true);
         }
         ClientTls channelTls = tls;
         NettyEnvironment netty = new NettyEnvironment(
@@ -178,6 +181,9 @@ public final class ClientBuilder {
                         ? channelInitializer
                         : channelInitializer.andThen((channel, address) -> channelTls.secureChannel(channel)));
         return new DefaultClient(
-                new ClientCore(settings, netty, netty, randomSource), callbackExecutor, connectionListener);
+                new ClientCore(settings, netty, netty, randomSource),
+                callbackExecutor,
+                connectionListener,
+                /* isSimulated= */ false);
     }
 }

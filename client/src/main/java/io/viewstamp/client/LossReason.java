@@ -6,7 +6,7 @@ public enum LossReason {
     RESIGNED,
     /** The shard set asked for the shard, in order to move it. */
     RELEASE_REQUESTED,
-    /** No renewal was acknowledged before the leadership deadline. */
+    /** No renewal was acknowledged before the leadership deadline, or a shard has moved at its release timeout. */
     DEADLINE_PASSED,
     /** The session expired or was revoked, or its namespace was deleted or replaced. */
     SESSION_ENDED;

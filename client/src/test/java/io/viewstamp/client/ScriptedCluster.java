@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -133,7 +134,7 @@ final class ScriptedCluster implements Transport {
                                 .setSessionId(SESSION_ID)
                                 .setGeneration(1)
                                 .setTtlMillis(ttlMillis)));
-        return getValue(future);
+        return future.orTimeout(20, TimeUnit.SECONDS).join();
     }
 
     @Override

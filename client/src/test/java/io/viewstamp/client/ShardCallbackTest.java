@@ -154,7 +154,7 @@ class ShardCallbackTest extends ScriptedTest {
         calls.clear();
         executor.runDeferredTask();
         member.grants().respond(createGrant("s/0", 30, false));
-        assertThat(calls).containsExactly("released 0 RELEASE_REQUESTED", "acquired 0");
+        assertThat(calls).containsExactly("released 0 DEADLINE_PASSED", "acquired 0");
     }
 
     @Test
@@ -169,7 +169,7 @@ class ShardCallbackTest extends ScriptedTest {
         loop.advanceMillis(1000);
         assertThat(takeResignations()).containsExactly("s/1", "s/2");
         executor.runDeferredTask();
-        assertThat(calls).containsExactly("acquired 0", "released 0 RELEASE_REQUESTED");
+        assertThat(calls).containsExactly("acquired 0", "released 0 DEADLINE_PASSED");
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.viewstamp.client;
 
 import io.viewstamp.client.spi.ClientLoop;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A loop on virtual time. The clock starts just below the overflow of a long, as {@code System.nanoTime} may. */
 final class VirtualLoop implements ClientLoop {
@@ -12,10 +12,10 @@ final class VirtualLoop implements ClientLoop {
 
     private record ScheduledTask(long dueNanos, long sequence, Runnable task) {}
 
-    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final PriorityQueue<ScheduledTask> timers = new PriorityQueue<>(
             Comparator.comparingLong(ScheduledTask::dueNanos).thenComparingLong(ScheduledTask::sequence));
-    private long elapsedNanos;
+    private volatile long elapsedNanos;
     private long scheduledCount;
 
     @Override
@@ -66,6 +66,7 @@ final class VirtualLoop implements ClientLoop {
 
     /** Advances the clock without running anything, as a pause of the process does. */
     void pauseMillis(long millis) {
-        elapsedNanos += millis * 1_000_000;
+        long endNanos = elapsedNanos + millis * 1_000_000;
+        elapsedNanos = endNanos;
     }
 }

@@ -93,6 +93,7 @@ final class Election {
     Grant toGrant() {
         return Grant.newBuilder()
                 .setElection(name)
+                .setKind(shardSet == null ? Grant.Kind.ELECTION : Grant.Kind.SHARD)
                 .setToken(token)
                 .setReleaseRequested(isReleaseRequested)
                 .setReleaseReason(releaseReason)

@@ -48,7 +48,11 @@ class ElectionTest {
         group.execute(resign("e", shortSessionId, 99));
         group.execute(resign("e", shortSessionId, 2));
         assertThat(grants.responses.getLast().getWatchGrants().getGrantsList())
-                .containsExactly(Grant.newBuilder().setElection("e").setToken(3).build());
+                .containsExactly(Grant.newBuilder()
+                        .setKind(Grant.Kind.ELECTION)
+                        .setElection("e")
+                        .setToken(3)
+                        .build());
         group.execute(Command.newBuilder()
                 .setProclaim(
                         ProclaimRequest.newBuilder().setFence(toFence("e", 3)).setValue(toBytes("new"))));

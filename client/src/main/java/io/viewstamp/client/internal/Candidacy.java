@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
+import io.viewstamp.client.core.runtime.Alarm;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;
@@ -27,6 +28,14 @@ final class Candidacy implements DefaultLeadership.Holder {
     private final Consumer<Failure> onFailure;
     private final BooleanSupplier isFutureDone;
     private final Signal finished = new Signal();
+
+    /** Fires when the session has held a grant for one TTL without leading. */
+    private final Alarm unusedGrantAlarm;
+
+    /** The candidacy whose end this one waits for. That one has sent its campaign, so no chain forms. */
+    private @Nullable Candidacy predecessor;
+
+    private @Nullable Candidacy successor;
 
     /** The revision of the campaign's result; -1 until it has arrived. */
     private long campaignRevision = -1;
@@ -55,6 +64,7 @@ final class Candidacy implements DefaultLeadership.Holder {
         this.onElected = onElected;
         this.onFailure = onFailure;
         this.isFutureDone = isFutureDone;
+        this.unusedGrantAlarm = new Alarm(session.getContext().getRuntime(), this::resignUnusedGrant);
     }
 
     Signal getFinished() {
@@ -65,12 +75,27 @@ final class Candidacy implements DefaultLeadership.Holder {
         return !withdrawing && (leadership == null ? !isFutureDone.getAsBoolean() : leadership.isLeader());
     }
 
+    boolean isWaiting() {
+        return !responded;
+    }
+
     void startAfter(@Nullable Candidacy previous) {
         if (previous == null) {
             sendCampaign();
         } else {
+            predecessor = previous.predecessor != null ? previous.predecessor : previous;
+            predecessor.successor = this;
             previous.withdraw();
-            previous.finished.addListener(failure -> sendCampaign());
+        }
+    }
+
+    /** Called once this candidacy has finished. */
+    void startSuccessor() {
+        Candidacy next = successor;
+        successor = null;
+        if (next != null) {
+            next.predecessor = null;
+            next.sendCampaign();
         }
     }
 
@@ -95,7 +120,10 @@ final class Candidacy implements DefaultLeadership.Holder {
 
     /** Hands the grant to the application, unless it must wait for the campaign's result or for a renewal. */
     void deliverGrant() {
-        if (!responded && campaignRevision >= 0 && token != 0 && session.canLead()) {
+        if (responded || campaignRevision < 0 || token == 0) {
+            return;
+        }
+        if (session.canLead()) {
             markResponded();
             leadership = new DefaultLeadership(
                     session,
@@ -103,7 +131,33 @@ final class Candidacy implements DefaultLeadership.Holder {
                     session.getContext().createSerialExecutor(),
                     this);
             onElected.accept(leadership);
+        } else {
+            startUnusedGrantTimer();
         }
+    }
+
+    @Override
+    public void onLoss() {
+        // After any other loss the grant ends without waiting for the callbacks.
+        if (leadership != null && leadership.getLossReason() == LossReason.DEADLINE_PASSED && !withdrawing) {
+            startUnusedGrantTimer();
+        }
+    }
+
+    private void startUnusedGrantTimer() {
+        unusedGrantAlarm.wakeAt(session.getContext().getNowNanos() + session.getTtlNanos());
+    }
+
+    /** Lets the next candidate lead. A campaign that the application still waits for joins the queue again. */
+    private void resignUnusedGrant() {
+        if (responded) {
+            withdraw();
+            return;
+        }
+        campaignRevision = -1;
+        Signal resigned = new Signal();
+        resigned.addListener(failure -> sendCampaign());
+        session.resign(election, resigned);
     }
 
     void loseLeadership(LossReason reason) {
@@ -126,7 +180,7 @@ final class Candidacy implements DefaultLeadership.Holder {
             markResponded();
             loseLeadership(LossReason.RESIGNED);
             if (campaignRevision >= 0) {
-                session.resign(election, 0, finished);
+                session.resign(election, finished);
             }
         }
     }
@@ -144,6 +198,7 @@ final class Candidacy implements DefaultLeadership.Holder {
 
     private void markResponded() {
         responded = true;
+        unusedGrantAlarm.cancel();
         if (timeoutTimer != null) {
             timeoutTimer.cancel();
             timeoutTimer = null;
@@ -169,7 +224,7 @@ final class Candidacy implements DefaultLeadership.Holder {
                 },
                 failure -> {
                     fail(failure);
-                    session.resign(election, 0, finished);
+                    session.resign(election, finished);
                 });
     }
 
@@ -181,7 +236,7 @@ final class Candidacy implements DefaultLeadership.Holder {
             token = 0;
         }
         if (withdrawing) {
-            session.resign(election, 0, finished);
+            session.resign(election, finished);
         } else {
             deliverGrant();
         }

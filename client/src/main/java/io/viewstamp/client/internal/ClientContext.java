@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** The core of one client, and the executors that keep application code off its loop. */
 final class ClientContext {
     private final ClientCore core;
-    private final Executor futureExecutor;
     private final Executor listenerExecutor;
+
+    /** For the shard callbacks that the application's executor does not start. Null if it has none, or in a simulation. */
+    private final @Nullable Executor fallbackExecutor;
 
     /** Paused or throttled streams, which have no call for the core to fail when it closes. Confined to the loop. */
     private final Set<ResumableStream<?>> suspendedStreams = new LinkedHashSet<>();
@@ -29,10 +29,10 @@ final class ClientContext {
     private final ShardRegistry shardRegistry = new ShardRegistry(this);
     private volatile boolean refusesNewSessions;
 
-    ClientContext(ClientCore core, @Nullable Executor callbackExecutor) {
+    ClientContext(ClientCore core, @Nullable Executor callbackExecutor, boolean isSimulated) {
         this.core = core;
-        this.futureExecutor = callbackExecutor == null ? DefaultPools.FUTURES : addFallback(callbackExecutor);
-        this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : futureExecutor;
+        this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : addFallback(callbackExecutor);
+        this.fallbackExecutor = callbackExecutor == null || isSimulated ? null : DefaultPools.LISTENERS;
     }
 
     ClientRuntime getRuntime() {
@@ -86,7 +86,7 @@ final class ClientContext {
     /** Returns the executor for the future of the operation being started; null if a blocking call will wait for it. */
     @Nullable
     Executor getResultExecutor() {
-        return IoThreads.isStartingBlockingCall() ? null : futureExecutor;
+        return IoThreads.isStartingBlockingCall() ? null : listenerExecutor;
     }
 
     /** Creates a future that outlives the operation being started. */
@@ -96,6 +96,10 @@ final class ClientContext {
 
     SerialExecutor createSerialExecutor() {
         return new SerialExecutor(listenerExecutor);
+    }
+
+    ShardCallbackQueue createShardCallbackQueue() {
+        return new ShardCallbackQueue(listenerExecutor, fallbackExecutor);
     }
 
     /**
@@ -155,20 +159,7 @@ final class ClientContext {
 
     /** Shared by all clients and created on first use. */
     private static final class DefaultPools {
-        private static final int FUTURE_THREAD_COUNT = 8;
-
-        /** Bounded, because completions are frequent. It adds a thread while one waits for another future. */
-        static final Executor FUTURES = new ForkJoinPool(
-                FUTURE_THREAD_COUNT,
-                pool -> {
-                    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-                    thread.setName("viewstamp-client-future");
-                    return thread;
-                },
-                null,
-                true);
-
-        /** Unbounded, so that no blocked listener delays another's report of a loss. */
+        /** Unbounded, so that no blocked callback delays a future or the report of a loss. */
         static final Executor LISTENERS = new ElasticExecutor(Executors.newCachedThreadPool(task -> {
             Thread thread = new Thread(task, "viewstamp-client-listener");
             thread.setDaemon(true);

@@ -20,11 +20,14 @@ class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
     /** Null to complete on the calling thread. */
     private final @Nullable Executor executor;
 
+    private volatile @Nullable T offeredValue;
+
     ClientFuture(@Nullable Executor executor) {
         this.executor = executor;
     }
 
     final void succeed(T value) {
+        offeredValue = value;
         if (executor == null) {
             complete(value);
         } else {
@@ -46,6 +49,16 @@ class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
     final void runOnFailure(Runnable action) {
         whenComplete((value, error) -> {
             if (error != null) {
+                action.run();
+            }
+        });
+    }
+
+    /** Like {@link #runOnFailure}, and also if the application supplies a value, as with {@link #completeOnTimeout}. */
+    @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"})
+    final void runUnlessDelivered(Runnable action) {
+        whenComplete((value, error) -> {
+            if (value == null || value != offeredValue) {
                 action.run();
             }
         });

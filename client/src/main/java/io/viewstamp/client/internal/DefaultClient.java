@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Creates the namespace handles and closes them in order. */
 public final class DefaultClient implements ViewstampClient {
@@ -28,8 +29,12 @@ public final class DefaultClient implements ViewstampClient {
     private final NamespaceHandles namespaces = new NamespaceHandles();
     private final Signal closed = new Signal();
 
-    public DefaultClient(ClientCore core, @Nullable Executor callbackExecutor, @Nullable ConnectionListener listener) {
-        this.context = new ClientContext(core, callbackExecutor);
+    public DefaultClient(
+            ClientCore core,
+            @Nullable Executor callbackExecutor,
+            @Nullable ConnectionListener listener,
+            boolean isSimulated) {
+        this.context = new ClientContext(core, callbackExecutor, isSimulated);
         this.timeoutNanos = Durations.toPositiveNanos(
                 "timeout", core.getRuntime().getSettings().timeout());
         if (listener != null) {
@@ -70,13 +75,13 @@ public final class DefaultClient implements ViewstampClient {
         VoidFuture future = new VoidFuture(context.getResultExecutor());
         Supplier<Signal> shardsStopped =
                 ClientContext.skipInsideCallback(context.getShardRegistry()::createStoppedSignal);
-        context.runOnLoop(() -> {
+        context.runOnLoop(() -> runCloseStep(() -> {
+            closed.addListener(failure -> future.finish(null));
             context.refuseNewSessions();
             Signal sessionsEnded = Signal.allOf(
                     listSessions().stream().map(DefaultSession::startClose).toList());
             shardsStopped.get().addListener(failure -> shutDownAfter(sessionsEnded));
-            closed.addListener(failure -> future.finish(null));
-        });
+        }));
         return future;
     }
 
@@ -101,9 +106,21 @@ public final class DefaultClient implements ViewstampClient {
     }
 
     private void shutDown(boolean unregister) {
-        listSessions().forEach(session -> session.end(LossReason.RESIGNED, Failures.CLIENT_CLOSED));
-        context.getCore().close(unregister);
-        context.failSuspendedStreams();
-        closed.fire(null);
+        runCloseStep(() -> {
+            listSessions().forEach(session -> session.end(LossReason.RESIGNED, Failures.CLIENT_CLOSED));
+            context.getCore().close(unregister);
+            context.failSuspendedStreams();
+            closed.fire(null);
+        });
+    }
+
+    /** A close must return also after an error, such as that of a closed class loader in a shutdown hook. */
+    private void runCloseStep(Runnable step) {
+        try {
+            step.run();
+        } catch (Throwable e) {
+            closed.fire(null);
+            LoggerFactory.getLogger(DefaultClient.class).error("the client did not close cleanly", e);
+        }
     }
 }

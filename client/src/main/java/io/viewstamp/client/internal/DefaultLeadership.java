@@ -23,6 +23,11 @@ final class DefaultLeadership implements Leadership {
         /** Runs on the loop, before the loss callbacks are queued. */
         default void onLoss() {}
 
+        /** Returns the reason for a callback that starts now. Runs on the listener executor. */
+        default LossReason getReportedReason(LossReason reason) {
+            return reason;
+        }
+
         /** Runs on the listener executor, after the loss callbacks. */
         default void stopWork(LossReason reason) {}
 
@@ -88,7 +93,7 @@ final class DefaultLeadership implements Leadership {
                 return;
             }
         }
-        listenerExecutor.execute(() -> callback.accept(getLoss().reason()));
+        listenerExecutor.execute(() -> callback.accept(holder.getReportedReason(getLossReason())));
     }
 
     @Override
@@ -163,8 +168,8 @@ final class DefaultLeadership implements Leadership {
         if (callbacks != null) {
             holder.onLoss();
             listenerExecutor.execute(() -> {
-                callbacks.forEach(callback -> SerialExecutor.runListener(
-                        () -> callback.accept(getLoss().reason())));
+                callbacks.forEach(callback ->
+                        SerialExecutor.runListener(() -> callback.accept(holder.getReportedReason(getLossReason()))));
                 SerialExecutor.runListener(() -> holder.stopWork(getLoss().reason()));
                 context.runOnLoop(this::finishWork);
             });

@@ -22,9 +22,7 @@ import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.Subscription;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.client.TransactionResult;
-import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
-import io.viewstamp.client.WatchEvent;
 import io.viewstamp.client.WatchListener;
 import io.viewstamp.client.core.call.Call;
 import io.viewstamp.client.core.runtime.Completion;
@@ -32,7 +30,6 @@ import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Empty;
-import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.GetLeaderRequest;
 import io.viewstamp.protocol.GetShardSetRequest;
@@ -50,7 +47,6 @@ import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.protocol.WatchRequest;
-import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -302,21 +298,7 @@ final class DefaultNamespace implements Namespace {
         WatchRequest request = createWatch(keys, startRevision).toBuilder()
                 .setAcceptFragments(true)
                 .build();
-        return raw.watch(request, new StreamListener<>() {
-            @Override
-            public void onMessage(WatchResponse response) {
-                for (Event event : response.getEventsList()) {
-                    SerialExecutor.runListener(() ->
-                            listener.onEvent(new WatchEvent(event.getDeleted(), Entry.from(event.getKeyValue()))));
-                }
-                listener.onProgress(response.getCompleteRevision());
-            }
-
-            @Override
-            public void onError(ViewstampException error) {
-                listener.onError(error);
-            }
-        });
+        return new WatchEventDispatcher(raw, request, listener).openWatch();
     }
 
     @Override

@@ -18,13 +18,13 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ReplacedMembership;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.SessionRef;
-import io.viewstamp.protocol.WatchGrantsRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * therefore valid whenever the session's deadline has not passed, no matter how late its report arrives.
  */
 final class DefaultSession implements Session {
+    private record NamedShard(DefaultShardMembership membership, int index) {}
+
     private final DefaultRawNamespace namespace;
     private final ClientContext context;
     private final SessionKeeper keeper;
@@ -60,11 +62,20 @@ final class DefaultSession implements Session {
     /** Keeps a membership after it has left, because its successor needs its token floor. */
     private final Map<String, DefaultShardMembership> memberships = new LinkedHashMap<>();
 
+    /**
+     * By election, the latest grant without a kind that has arrived during a candidacy. It is that of a shard only if it
+     * is newer than the candidacy's resignation, or the campaign is refused.
+     */
+    private final Map<String, Grant> ambiguousGrants = new HashMap<>(0);
+
     private final Signal ended = new Signal();
     private final VoidFuture endedFuture;
     private final AtomicReference<@Nullable LossReason> stopReason = new AtomicReference<>();
     private volatile long deadlineNanos;
-    private @Nullable Call grantStream;
+    private final GrantStream grantStream = new GrantStream(this);
+
+    /** The highest revision at which a resignation of a candidacy was acknowledged. */
+    private long resignedRevision;
 
     private boolean closeSent;
     private boolean isOffline;
@@ -116,7 +127,7 @@ final class DefaultSession implements Session {
         ClientFuture<Leadership> future = new ClientFuture<>(context.getResultExecutor());
         Candidacy candidacy = new Candidacy(this, election, value, future::succeed, future::fail, future::isDone);
         context.runOnLoop(() -> addCandidacy(election, candidacy));
-        future.runOnFailure(() -> context.runOnLoop(candidacy::withdraw));
+        future.runUnlessDelivered(() -> context.runOnLoop(candidacy::withdraw));
         return future;
     }
 
@@ -136,7 +147,7 @@ final class DefaultSession implements Session {
             candidacy.withdrawAfter(timeoutNanos, () -> future.succeed(Optional.empty()));
             addCandidacy(election, candidacy);
         });
-        future.runOnFailure(() -> context.runOnLoop(candidacy::withdraw));
+        future.runUnlessDelivered(() -> context.runOnLoop(candidacy::withdraw));
         return future;
     }
 
@@ -166,6 +177,10 @@ final class DefaultSession implements Session {
     }
 
     Signal startMembership(String shardSet, DefaultShardMembership membership) {
+        Failure invalidName = membership.checkNames();
+        if (invalidName != null) {
+            return membership.reject(invalidName);
+        }
         DefaultShardMembership previous = memberships.get(shardSet);
         if (previous != null && !previous.isLeaving()) {
             return membership.reject(Failures.create(
@@ -260,6 +275,9 @@ final class DefaultSession implements Session {
             List.copyOf(candidacies.values()).forEach(Candidacy::deliverGrant);
             memberships.values().forEach(DefaultShardMembership::deliverGrants);
         }
+        if (!memberships.isEmpty() || candidacies.values().stream().anyMatch(Candidacy::isWaiting)) {
+            grantStream.reopenIfIdle(context.getNowNanos());
+        }
     }
 
     /** Executes an idempotent command without a deadline, repeating it while its outcome is unknown. */
@@ -327,26 +345,35 @@ final class DefaultSession implements Session {
         }
     }
 
-    void resign(String election, long token, Signal released) {
-        ResignRequest.Builder request = ResignRequest.newBuilder()
-                .setElection(election)
-                .setSession(reference)
-                .setToken(token);
-        releaseGrantsUnlessClosing(Command.newBuilder().setResign(request).build(), revision -> {}, released);
+    /** Ends this session's candidacy or grant in a plain election. */
+    void resign(String election, Signal released) {
+        NamedShard shard = findShard(election);
+        if (shard != null && shard.membership().hasGrant(shard.index())) {
+            // A campaign for a shard has had no effect, and the resignation would end the shard's grant.
+            released.fire(null);
+            return;
+        }
+        ResignRequest.Builder request =
+                ResignRequest.newBuilder().setElection(election).setSession(reference);
+        releaseGrantsUnlessClosing(
+                Command.newBuilder().setResign(request).build(), revision -> onResigned(election, revision), released);
+    }
+
+    private void onResigned(String election, long revision) {
+        resignedRevision = Math.max(resignedRevision, revision);
+        NamedShard shard = findShard(election);
+        if (shard != null) {
+            shard.membership().onElectionResigned(shard.index(), revision);
+        }
+    }
+
+    long getResignedRevision() {
+        return resignedRevision;
     }
 
     void openGrantStream() {
-        if (grantStream == null && !hasEnded && !isOffline) {
-            grantStream = Call.createStream(
-                            namespace.getChannel(),
-                            () -> Request.newBuilder()
-                                    .setWatchGrants(
-                                            WatchGrantsRequest.newBuilder().setSession(reference)),
-                            Completion.of(
-                                    response -> dispatchUpdate(response.getWatchGrants()),
-                                    failure -> end(LossReason.SESSION_ENDED, failure)))
-                    .pinToGroup(groupId);
-            grantStream.start();
+        if (!hasEnded && !isOffline) {
+            grantStream.open();
         }
     }
 
@@ -386,7 +413,10 @@ final class DefaultSession implements Session {
 
     private void addCandidacy(String election, Candidacy candidacy) {
         Candidacy previous = candidacies.get(election);
-        if (!isOpen()) {
+        Failure invalidName = Failures.checkName("election", election);
+        if (invalidName != null) {
+            candidacy.fail(invalidName);
+        } else if (!isOpen()) {
             candidacy.fail(createEndedFailure());
         } else if (previous != null && previous.isActive()) {
             candidacy.fail(Failures.create(
@@ -394,7 +424,14 @@ final class DefaultSession implements Session {
                     "session " + getId() + " already campaigns in or leads election '" + election + "'"));
         } else {
             candidacies.put(election, candidacy);
-            candidacy.getFinished().addListener(failure -> candidacies.remove(election, candidacy));
+            candidacy.getFinished().addListener(failure -> {
+                candidacies.remove(election, candidacy);
+                Grant grant = ambiguousGrants.remove(election);
+                if (grant != null) {
+                    dispatchShardGrant(grant);
+                }
+                candidacy.startSuccessor();
+            });
             candidacy.startAfter(previous);
         }
     }
@@ -411,16 +448,34 @@ final class DefaultSession implements Session {
 
     private void dispatchGrant(Grant grant) {
         String election = grant.getElection();
-        Candidacy candidacy = candidacies.get(election);
+        Candidacy candidacy = grant.getKind() == Grant.Kind.SHARD ? null : candidacies.get(election);
         if (candidacy != null) {
+            if (grant.getKind() == Grant.Kind.UNSPECIFIED) {
+                ambiguousGrants.put(election, grant);
+            }
             candidacy.onGrant(grant.getToken());
+        } else if (grant.getKind() != Grant.Kind.ELECTION) {
+            dispatchShardGrant(grant);
         }
+    }
+
+    private void dispatchShardGrant(Grant grant) {
+        NamedShard shard = findShard(grant.getElection());
+        if (shard != null) {
+            shard.membership().onGrant(shard.index(), grant);
+        }
+    }
+
+    /** Returns the shard of a joined set that has, or after a resize could have, the name {@code election}. */
+    private @Nullable NamedShard findShard(String election) {
         int slashIndex = election.lastIndexOf('/');
         String shardText = election.substring(slashIndex + 1);
         DefaultShardMembership membership = slashIndex < 0 ? null : memberships.get(election.substring(0, slashIndex));
-        if (membership != null && shardText.matches("0|[1-9][0-9]{0,8}")) {
-            membership.onGrant(Integer.parseInt(shardText), grant);
+        if (membership == null || !shardText.matches("0|[1-9][0-9]{0,8}")) {
+            return null;
         }
+        int index = Integer.parseInt(shardText);
+        return index < Limits.MAX_SHARD_COUNT ? new NamedShard(membership, index) : null;
     }
 
     private void stopLeading(LossReason reason) {
@@ -435,9 +490,7 @@ final class DefaultSession implements Session {
 
     private void stopRenewing() {
         keeper.removeSession(this);
-        if (grantStream != null) {
-            grantStream.cancelStream();
-        }
+        grantStream.close();
     }
 
     private Signal createStoppedSignal() {

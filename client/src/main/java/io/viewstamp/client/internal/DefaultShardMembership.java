@@ -6,6 +6,7 @@ import io.viewstamp.client.LossReason;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.core.runtime.Alarm;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
@@ -60,7 +61,13 @@ final class DefaultShardMembership implements ShardMembership {
 
     private final Map<Integer, Long> highestTokens = new HashMap<>();
 
-    /** Grants up to this revision belong to an earlier membership of the session. */
+    /** By index, the revision at which the session resigned from the plain election with that shard's name. */
+    private final Map<Integer, Long> resignedRevisions = new HashMap<>(0);
+
+    /** Fires when a token has been undelivered for one TTL. */
+    private final Alarm deliveryAlarm;
+
+    /** Grants up to this revision belong to an earlier membership or candidacy of the session. */
     private long tokenFloor;
 
     /** Fires when the shards of the session's earlier memberships in this set have stopped. */
@@ -92,6 +99,7 @@ final class DefaultShardMembership implements ShardMembership {
         this.listener = listener;
         this.setId = new ShardRegistry.SetId(session.getNamespace().getChannel().getName(), shardSet);
         this.options = options;
+        this.deliveryAlarm = new Alarm(session.getContext().getRuntime(), this::declineUndeliveredShards);
     }
 
     @Override
@@ -187,6 +195,20 @@ final class DefaultShardMembership implements ShardMembership {
         continueLeave();
     }
 
+    @Nullable
+    Failure checkNames() {
+        Failure failure = Failures.checkName("shardSet", shardSet);
+        return failure != null ? failure : Failures.checkName("instanceId", join.getInstanceId());
+    }
+
+    boolean hasGrant(int shard) {
+        return holders.containsKey(shard) || (!leaving && undeliveredTokens.containsKey(shard));
+    }
+
+    void onElectionResigned(int shard, long revision) {
+        resignedRevisions.put(shard, revision);
+    }
+
     boolean isLeaving() {
         return leaving;
     }
@@ -230,6 +252,7 @@ final class DefaultShardMembership implements ShardMembership {
                 || left.hasFired()
                 || token <= tokenFloor
                 || token < highestToken
+                || token < resignedRevisions.getOrDefault(shard, 0L)
                 || (shard >= join.getShardCount() && !join.getAcceptsResize())) {
             return;
         }
@@ -238,8 +261,10 @@ final class DefaultShardMembership implements ShardMembership {
             highestTokens.put(shard, token);
             undeliveredTokens.put(shard, token);
         }
-        if (holder != null
-                && (grant.getReleaseRequested() || holder.getOwnership().getToken() != token)) {
+        if (holder != null && holder.getOwnership().getToken() != token) {
+            // The earlier grant has ended, so this is no handoff.
+            holder.getOwnership().endLeadership(LossReason.DEADLINE_PASSED);
+        } else if (holder != null && grant.getReleaseRequested()) {
             holder.getOwnership().endLeadership(LossReason.RELEASE_REQUESTED);
         }
         if (grant.getReleaseRequested() && undeliveredTokens.remove(shard) != null) {
@@ -261,6 +286,22 @@ final class DefaultShardMembership implements ShardMembership {
             runningHolders.add(holder);
             holder.startWork();
         }
+        if (undeliveredTokens.isEmpty()) {
+            deliveryAlarm.cancel();
+        } else {
+            deliveryAlarm.wakeAt(session.getContext().getNowNanos() + session.getTtlNanos());
+        }
+    }
+
+    /** Renewals that are acknowledged too late to lead with still keep the session, and its grants, alive. */
+    private void declineUndeliveredShards() {
+        while (!undeliveredTokens.isEmpty()) {
+            Map.Entry<Integer, Long> grant = Objects.requireNonNull(undeliveredTokens.pollFirstEntry());
+            resignShard(
+                    FencingToken.forShard(shardSet, grant.getKey(), grant.getValue()),
+                    ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED,
+                    new Signal());
+        }
     }
 
     void loseShards(LossReason reason) {
@@ -273,6 +314,7 @@ final class DefaultShardMembership implements ShardMembership {
             return;
         }
         joinSent = true;
+        tokenFloor = Math.max(tokenFloor, session.getResignedRevision());
         session.openGrantStream();
         long incarnation = getIncarnations().getOrDefault(getInstanceId(), 0L);
         if (incarnation == 0) {

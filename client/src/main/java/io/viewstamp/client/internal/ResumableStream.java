@@ -59,7 +59,7 @@ abstract class ResumableStream<T extends MessageLite> implements Subscription, C
     /** Opens the stream and returns a future that yields {@code handle} once it is established. */
     final <H> CompletableFuture<H> open(H handle, MessageLite body) {
         ClientFuture<H> future = new ClientFuture<>(context.getResultExecutor());
-        future.runOnFailure(this::close);
+        future.runUnlessDelivered(this::close);
         established.addListener(failure -> {
             if (failure == null) {
                 future.succeed(handle);
@@ -112,6 +112,11 @@ abstract class ResumableStream<T extends MessageLite> implements Subscription, C
                 listener.onError(ViewstampException.from(failure));
             }
         });
+    }
+
+    /** Callable from any thread. */
+    final boolean isClosedByApplication() {
+        return closedByApplication;
     }
 
     final void setPaused(boolean newPaused) {

@@ -19,12 +19,12 @@ final class SerialExecutor implements Executor {
         this.delegate = delegate;
     }
 
-    /** Returns false if {@code listener} threw. Also catches errors, which would otherwise strand later tasks. */
+    /** Returns false if {@code listener} threw. Also catches errors, and the checked exceptions of other JVM languages. */
     static boolean runListener(Runnable listener) {
         try {
             listener.run();
             return true;
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             LOG.error("listener threw", e);
             return false;
         }

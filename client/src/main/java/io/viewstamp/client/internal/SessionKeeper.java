@@ -70,7 +70,7 @@ final class SessionKeeper {
                             failure -> listSessions().forEach(ended -> ended.end(LossReason.SESSION_ENDED, failure)));
                     schedules.put(session, new Schedule());
                     scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
-                    future.runOnFailure(() -> context.runOnLoop(session::startClose));
+                    future.runUnlessDelivered(() -> context.runOnLoop(session::startClose));
                     if (context.refusesNewSessions()) {
                         session.startClose();
                     }
@@ -132,7 +132,11 @@ final class SessionKeeper {
                 batch.stream().mapToLong(DefaultSession::getTtlNanos).min().orElseThrow() / 2;
         Schedule schedule = schedules.get(batch.get(0));
         long tryingSinceNanos = schedule == null ? firstSendNanos : schedule.tryingSinceNanos;
-        Call.createRenewal(channel, () -> createAttempt(request, tryingSinceNanos), completion)
+        Call.createRenewal(
+                        channel,
+                        () -> createAttempt(request, tryingSinceNanos),
+                        completion,
+                        response -> extendDeadlines(batch, response.getRenewSessions(), firstSendNanos))
                 .pinToGroup(batch.get(0).getGroupId())
                 .withDeadline(firstSendNanos + timeoutNanos)
                 .start();
@@ -145,14 +149,24 @@ final class SessionKeeper {
     }
 
     private void applyRenewals(List<DefaultSession> batch, RenewSessionsResponse response, long firstSendNanos) {
+        for (DefaultSession session : batch) {
+            schedules.replace(session, new Schedule());
+            scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
+        }
+        extendDeadlines(batch, response, firstSendNanos);
+    }
+
+    /** Also for a renewal that has been replaced: it has kept its sessions, and with them their grants, alive. */
+    private void extendDeadlines(List<DefaultSession> batch, RenewSessionsResponse response, long firstSendNanos) {
         for (int index = 0; index < batch.size(); index++) {
             DefaultSession session = batch.get(index);
-            if (response.getTtlMillis(index) > 0) {
-                schedules.replace(session, new Schedule());
-                session.extendDeadline(firstSendNanos);
-                scheduleRenewal(session, firstSendNanos + session.getTtlNanos() / 3);
-            } else {
+            if (response.getTtlMillis(index) <= 0) {
                 session.end(LossReason.SESSION_ENDED, session.createEndedFailure());
+            } else if (schedules.containsKey(session)) {
+                session.extendDeadline(firstSendNanos);
+                if (session.getCoreDeadlineNanos() > context.getNowNanos()) {
+                    alarm.wakeAt(session.getCoreDeadlineNanos());
+                }
             }
         }
     }

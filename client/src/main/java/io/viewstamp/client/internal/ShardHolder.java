@@ -14,6 +14,7 @@ import io.viewstamp.client.internal.ShardRegistry.ListenerState;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.ShardResignReason;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,9 @@ final class ShardHolder implements DefaultLeadership.Holder {
     private volatile long callbackStartNanos = Durations.NEVER;
 
     /** Null unless the acquisition has failed or the release has timed out. */
-    private @Nullable ShardResignReason fault;
+    private volatile @Nullable ShardResignReason fault;
+
+    private volatile ShardCallbackQueue.@Nullable Task latestTask;
 
     private long lossNanos;
 
@@ -64,7 +67,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
         this.isSerial = !membership.getOptions().hasParallelCallbacks();
         this.listenerState =
                 context.getShardRegistry().getListenerState(membership.getSetId(), membership.getListener());
-        this.executor = isSerial ? listenerState.serialExecutor : context.createSerialExecutor();
+        this.executor = new SerialExecutor(this::submitCallbacks);
         this.ownership = new DefaultLeadership(
                 membership.getSession(),
                 FencingToken.forShard(membership.getSetId().shardSet(), shard, token),
@@ -117,7 +120,8 @@ final class ShardHolder implements DefaultLeadership.Holder {
 
     /** Callable from any thread. */
     boolean isOwner() {
-        return phase.get() != Phase.AWAITING_PREDECESSORS && ownership.isLeader();
+        Phase current = phase.get();
+        return (current == Phase.QUEUED || current == Phase.ACQUIRED) && ownership.isLeader();
     }
 
     void startWork() {
@@ -129,7 +133,9 @@ final class ShardHolder implements DefaultLeadership.Holder {
         Signal.allOf(predecessors.stream().map(ShardHolder::getStopped).toList())
                 .addListener(failure -> {
                     boolean isBlocked = predecessors.stream().anyMatch(predecessor -> !predecessor.finished.hasFired())
-                            || (isSerial && listenerState.overdueSerialCount > 0);
+                            || (isSerial
+                                    && (listenerState.overdueSerialCount > 0
+                                            || listenerState.callbacks.hasBypassedTask()));
                     if (isBlocked) {
                         failAcquisition();
                     } else if (phase.compareAndSet(Phase.AWAITING_PREDECESSORS, Phase.QUEUED)) {
@@ -151,10 +157,21 @@ final class ShardHolder implements DefaultLeadership.Holder {
     @Override
     public void stopWork(LossReason reason) {
         if (phase.get() == Phase.ACQUIRED) {
-            // A handoff may have become a loss while this callback was queued.
-            LossReason expiry = reason.isHandoff() ? membership.getSession().findExpiryReason() : null;
-            runCallback(() -> membership.getListener().onReleased(shard, expiry != null ? expiry : reason));
+            runCallback(() -> membership.getListener().onReleased(shard, getReportedReason(reason)));
         }
+    }
+
+    /** A handoff may have become a loss while its callback was queued. */
+    @Override
+    public LossReason getReportedReason(LossReason reason) {
+        if (!reason.isHandoff()) {
+            return reason;
+        }
+        LossReason expiry = membership.getSession().findExpiryReason();
+        if (expiry != null) {
+            return expiry;
+        }
+        return fault == SHARD_RESIGN_REASON_RELEASE_TIMED_OUT ? LossReason.DEADLINE_PASSED : reason;
     }
 
     @Override
@@ -180,6 +197,12 @@ final class ShardHolder implements DefaultLeadership.Holder {
         return false;
     }
 
+    private void submitCallbacks(Runnable callbacks) {
+        ShardCallbackQueue.Task task = new ShardCallbackQueue.Task(callbacks);
+        latestTask = task;
+        listenerState.callbacks.submitTask(task, isSerial);
+    }
+
     /** Runs on the executor. */
     private void runOnAcquired() {
         if (ownership.isLeader()
@@ -192,8 +215,10 @@ final class ShardHolder implements DefaultLeadership.Holder {
     /** Runs on the executor. Returns false if {@code callback} threw. */
     private boolean runCallback(Runnable callback) {
         long nowNanos = context.getNowNanos();
-        callbackStartNanos = nowNanos;
-        listenerState.lastCallbackStartNanos = nowNanos;
+        synchronized (this) {
+            callbackStartNanos = nowNanos;
+            listenerState.lastCallbackStartNanos = nowNanos;
+        }
         IS_IN_CALLBACK.set(true);
         boolean succeeded = SerialExecutor.runListener(callback);
         IS_IN_CALLBACK.set(false);
@@ -204,31 +229,58 @@ final class ShardHolder implements DefaultLeadership.Holder {
     private void failAcquisition() {
         if (ownership.isLeader() && fault == null) {
             fault = SHARD_RESIGN_REASON_ACQUIRE_FAILED;
+            phase.compareAndSet(Phase.QUEUED, Phase.CANCELLED);
             membership.declineShard(this);
         }
     }
 
     /**
      * The timeout counts from the start of the callback that delays the release. A shard that is queued behind
-     * callbacks that make progress keeps its grant, because its work has not been asked to stop.
+     * the callbacks of others keeps its grant, because its work has not been asked to stop.
      */
     private void checkReleaseTimeout() {
-        long startNanos = Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos);
-        long deadlineNanos = Math.max(lossNanos, startNanos) + getReleaseTimeoutNanos();
-        if (context.getNowNanos() < deadlineNanos) {
-            releaseAlarm.wakeAt(deadlineNanos);
+        long nowNanos = context.getNowNanos();
+        // A callback that starts now either gets the whole timeout, or learns that the grant is given up.
+        synchronized (this) {
+            long startNanos = Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos);
+            long deadlineNanos = Math.max(lossNanos, startNanos) + getReleaseTimeoutNanos();
+            if (nowNanos < deadlineNanos) {
+                releaseAlarm.wakeAt(deadlineNanos);
+                return;
+            }
+            if (listenerState.callbacks.hasStarted(Objects.requireNonNull(latestTask))) {
+                fault = SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
+            }
+        }
+        if (fault == SHARD_RESIGN_REASON_RELEASE_TIMED_OUT) {
+            giveUpGrant();
             return;
         }
+        LoggerFactory.getLogger(ShardHolder.class)
+                .error(
+                        "releasing {} on another thread, because a callback has not returned within releaseTimeout={}",
+                        ownership,
+                        membership.getOptions().getReleaseTimeout());
+        listenerState.lastCallbackStartNanos = nowNanos;
+        releaseAlarm.wakeAt(nowNanos + getReleaseTimeoutNanos());
+        failQueuedAcquisitions();
+        listenerState.callbacks.bypassBlockedTask();
+    }
+
+    private void failQueuedAcquisitions() {
+        List.copyOf(listenerState.holders).stream()
+                .filter(holder -> holder.isSerial == isSerial && holder.phase.get() == Phase.QUEUED)
+                .forEach(ShardHolder::failAcquisition);
+    }
+
+    private void giveUpGrant() {
         LoggerFactory.getLogger(ShardHolder.class)
                 .error(
                         "giving up {}, which the listener has not released within releaseTimeout={}",
                         ownership,
                         membership.getOptions().getReleaseTimeout());
-        fault = SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
         if (isSerial && listenerState.overdueSerialCount++ == 0) {
-            List.copyOf(listenerState.holders).stream()
-                    .filter(holder -> holder.isSerial && holder.phase.get() == Phase.QUEUED)
-                    .forEach(ShardHolder::failAcquisition);
+            failQueuedAcquisitions();
         }
         ownership.startRelease();
     }

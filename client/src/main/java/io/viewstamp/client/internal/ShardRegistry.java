@@ -24,17 +24,17 @@ final class ShardRegistry {
 
     /** What the grants of one listener in one set share, across memberships. */
     static final class ListenerState {
-        final SerialExecutor serialExecutor;
+        final ShardCallbackQueue callbacks;
         final Set<ShardHolder> holders = new LinkedHashSet<>();
 
-        /** Grants whose callback on the serial executor has outlasted the release timeout and has not returned. */
+        /** Grants whose serial callback has outlasted the release timeout and has not returned. */
         int overdueSerialCount;
 
         /** Written by the threads that run the callbacks. */
         volatile long lastCallbackStartNanos;
 
-        private ListenerState(SerialExecutor serialExecutor) {
-            this.serialExecutor = serialExecutor;
+        private ListenerState(ShardCallbackQueue callbacks) {
+            this.callbacks = callbacks;
         }
     }
 
@@ -56,7 +56,7 @@ final class ShardRegistry {
     ListenerState getListenerState(SetId setId, ShardListener listener) {
         return listenersBySet
                 .computeIfAbsent(setId, key -> new IdentityHashMap<>(2))
-                .computeIfAbsent(listener, key -> new ListenerState(context.createSerialExecutor()));
+                .computeIfAbsent(listener, key -> new ListenerState(context.createShardCallbackQueue()));
     }
 
     /** Adds {@code holder} and returns the earlier holders of its shard. */

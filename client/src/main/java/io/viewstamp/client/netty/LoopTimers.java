@@ -138,7 +138,7 @@ final class LoopTimers {
             timers.remove(this);
             try {
                 task.run();
-            } catch (RuntimeException e) {
+            } catch (Throwable e) {
                 // Netty would store the exception in a future that nobody reads.
                 LoggerFactory.getLogger(LoopTimers.class).error("client timer failed", e);
             }

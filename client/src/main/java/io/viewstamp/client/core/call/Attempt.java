@@ -3,6 +3,7 @@ package io.viewstamp.client.core.call;
 import io.viewstamp.client.core.connection.OpenRequest;
 import io.viewstamp.client.core.routing.Member;
 import io.viewstamp.protocol.Response;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a {@link Call}. It stays open when the call is also sent to another member, and the first result counts. */
@@ -22,12 +23,14 @@ final class Attempt extends OpenRequest {
 
     private final NamespaceChannel channel;
     private final Call.Kind callKind;
+    private final @Nullable Consumer<Response> onLateResult;
 
     Attempt(Call call, Member member, int viewCount) {
         super(call.kind == Call.Kind.STREAM ? Kind.STREAM : Kind.PROMPT);
         this.call = call;
         this.channel = call.channel;
         this.callKind = call.kind;
+        this.onLateResult = call.onLateResult;
         this.member = member;
         this.viewCount = viewCount;
     }
@@ -40,6 +43,9 @@ final class Attempt extends OpenRequest {
         }
         if (!response.hasFailure()) {
             member.recordResponse(nowNanos);
+            if (onLateResult != null) {
+                onLateResult.accept(response);
+            }
         }
         // Otherwise a queue whose responses all miss their deadlines would never recover.
         channel.shedLateCalls(callKind, member, nowNanos);

@@ -4,6 +4,8 @@ import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,10 @@ public final class Call implements Runnable {
     final @Nullable Supplier<Request.Builder> requestFactory;
 
     final @Nullable Command command;
+    /** Receives the successful responses that arrive after the call has ended. */
+    @Nullable
+    Consumer<Response> onLateResult;
+
     long deadlineNanos = Durations.NEVER;
 
     /** The only group that may serve this call; 0 for whichever group has the namespace's name. */
@@ -77,8 +83,13 @@ public final class Call implements Runnable {
     }
 
     public static Call createRenewal(
-            NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {
-        return new Call(channel, Kind.RENEWAL, requestFactory, null, completion);
+            NamespaceChannel channel,
+            Supplier<Request.Builder> requestFactory,
+            Completion completion,
+            Consumer<Response> onLateResult) {
+        Call call = new Call(channel, Kind.RENEWAL, requestFactory, null, completion);
+        call.onLateResult = onLateResult;
+        return call;
     }
 
     static Call createRead(NamespaceChannel channel, Supplier<Request.Builder> requestFactory, Completion completion) {

@@ -112,6 +112,7 @@ final class PendingCalls {
 
     void establishStream(Call call) {
         dequeueCall(call);
+        releaseAdmission(call);
         call.deadlineNanos = NEVER;
         call.pinnedGroupId = groupId.getAsLong();
         establishedStreams.add(call);
@@ -212,6 +213,10 @@ final class PendingCalls {
     void removeCall(Call call) {
         endAttempts(call);
         dequeueCall(call);
+        releaseAdmission(call);
+    }
+
+    private void releaseAdmission(Call call) {
         if (call.admitted) {
             call.admitted = false;
             core.releaseCall();

@@ -373,7 +373,8 @@ public final class NodeConnection {
                     }
                 }
             });
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
+            // The application's accessToken, addressTranslator or transport may also throw a checked exception.
             failUnavailable(e.toString());
             return;
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the failures that originate in the client. */
@@ -22,6 +23,13 @@ public final class Failures {
     /** Returns the failure to report for {@code failure} after an attempt that may have been applied. */
     public static Failure toOutcomeUnknown(Failure failure) {
         return create(FailureCode.OUTCOME_UNKNOWN, "the operation may have been applied: " + failure.getMessage());
+    }
+
+    /** Returns the failure for a name that UTF-8 cannot encode, so that a node would see another name, or null. */
+    public static @Nullable Failure checkName(String parameter, String name) {
+        return StandardCharsets.UTF_8.newEncoder().canEncode(name)
+                ? null
+                : create(FailureCode.INVALID_ARGUMENT, parameter + "=" + name + " contains an unpaired surrogate");
     }
 
     /** Returns the failure for a message that a node would refuse to read, or null. */

@@ -1,0 +1,198 @@
+package io.viewstamp.client;
+
+import static io.viewstamp.protocol.Command.BodyCase.JOIN_SHARD_SET;
+import static io.viewstamp.protocol.Request.BodyCase.WATCH_GRANTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.client.ScriptedCluster.Exchange;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.ShardMembershipInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Callbacks that block or throw on real threads, while the client's loop runs on virtual time. */
+class BlockingCallbackTest extends ScriptedTest implements ShardListener {
+    private static final ShardOptions PARALLEL = ShardOptions.defaults();
+    private static final ShardOptions SERIAL = PARALLEL.withParallelCallbacks(false);
+    private static final long RELEASE_TIMEOUT_MILLIS =
+            PARALLEL.getReleaseTimeout().toMillis();
+
+    /** The starts of callbacks and the resignations, in order. */
+    private final List<String> events = new CopyOnWriteArrayList<>();
+
+    private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    private final Namespace pooledNamespace = ViewstampClient.builder()
+            .endpoints("a:1")
+            .environment(loop, cluster)
+            .build()
+            .getNamespace(ScriptedCluster.NAMESPACE);
+    private volatile Consumer<String> callbackBody = event -> {};
+    private Exchange grants;
+
+    @Override
+    public void onAcquired(int shard, long token) {
+        runCallback("acquired " + shard);
+    }
+
+    @Override
+    public void onReleased(int shard, LossReason reason) {
+        runCallback((reason.isHandoff() ? "released " : "lost ") + shard);
+    }
+
+    private void runCallback(String event) {
+        events.add(event);
+        callbackBody.accept(event);
+    }
+
+    private void blockCallbacks(String eventPrefix) {
+        callbackBody = event -> {
+            if (event.startsWith(eventPrefix)) {
+                unblocked.join();
+            }
+        };
+    }
+
+    @AfterEach
+    void unblockCallbacks() {
+        unblocked.complete(null);
+    }
+
+    private void acquireShards(ShardOptions options, int shardCount) {
+        CompletableFuture<ShardMembership> joined =
+                cluster.openSession(pooledNamespace, 9000).joinShardSetAsync("s", 8, "worker", options, this);
+        grants = a.take(WATCH_GRANTS);
+        a.takeCommand(JOIN_SHARD_SET)
+                .respond(CommandResult.newBuilder().setMembership(ShardMembershipInfo.getDefaultInstance()));
+        waitUntil(joined::isDone);
+        for (int shard = 0; shard < shardCount; shard++) {
+            grants.respond(createGrant("s/" + shard, 10, false));
+            waitForEvent("acquired " + shard);
+        }
+    }
+
+    private void requestReleases(int... shards) {
+        for (int shard : shards) {
+            grants.respond(createGrant("s/" + shard, 10, true));
+        }
+    }
+
+    private void waitForEvent(String event) {
+        waitUntil(() -> events.contains(event));
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as("wait after events=%s", events)
+                    .isLessThan(Duration.ofSeconds(20));
+            for (Exchange write : a.takeWrites()) {
+                if (write.getCommand().hasResign()) {
+                    events.add("resigned " + write.getCommand().getResign().getElection());
+                }
+                write.respondWithRevision(11);
+            }
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <T extends Exception> void throwUndeclared(Exception exception) throws T {
+        throw (T) exception;
+    }
+
+    @Test
+    void checkedExceptionEndsOnlyItsCallback() {
+        callbackBody = event -> throwUndeclared(new IOException("expected by the test"));
+        acquireShards(SERIAL, 1);
+        waitForEvent("resigned s/0");
+
+        assertThat(events).containsExactly("acquired 0", "released 0", "resigned s/0");
+    }
+
+    @Test
+    void serialReleasesBypassACallbackThatOutlastsTheReleaseTimeout() {
+        blockCallbacks("released 0");
+        acquireShards(SERIAL, 3);
+        requestReleases(0);
+        waitForEvent("released 0");
+        requestReleases(1, 2);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
+        assertThat(events).endsWith("released 0");
+        loop.advanceMillis(1);
+        waitForEvent("resigned s/2");
+
+        assertThat(events)
+                .contains("resigned s/0")
+                .containsSubsequence("released 1", "resigned s/1")
+                .containsSubsequence("released 1", "released 2", "resigned s/2");
+    }
+
+    @Test
+    void listenerThatBlocksInEveryReleaseKeepsNoShard() {
+        blockCallbacks("released");
+        acquireShards(SERIAL, 8);
+        requestReleases(0);
+        waitForEvent("released 0");
+        requestReleases(1, 2, 3, 4, 5, 6, 7);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("released 1");
+        assertThat(events).doesNotContain("released 2");
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitUntil(() ->
+                events.stream().filter(event -> event.startsWith("released")).count() == 8);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+
+        for (int shard = 0; shard < 8; shard++) {
+            waitForEvent("resigned s/" + shard);
+            assertThat(events).containsSubsequence("released " + shard, "resigned s/" + shard);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void releaseAfterTheShardHasMovedIsNoHandoff(boolean parallel) {
+        blockCallbacks("acquired 1");
+        acquireShards(PARALLEL.withParallelCallbacks(parallel), 2);
+        requestReleases(1, 0);
+        if (parallel) {
+            waitForEvent("resigned s/0");
+        }
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
+        waitForEvent("resigned s/1");
+        assertThat(events).contains("released 0").doesNotContain("released 1", "lost 1");
+        unblockCallbacks();
+        waitUntil(() -> events.size() == 6);
+
+        assertThat(events).endsWith("lost 1");
+    }
+
+    @Test
+    void blockedCallbacksOfFuturesDelayNoOtherFuture() {
+        List<CompletableFuture<Void>> blocked = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            blocked.add(pooledNamespace.putAsync("key", "value").thenRun(() -> {
+                events.add("put");
+                // A fork-join pool would compensate for join().
+                while (!unblocked.isDone()) {
+                    LockSupport.parkNanos(10_000_000);
+                }
+            }));
+        }
+        waitUntil(() -> events.size() == blocked.size());
+
+        assertThat(blocked).noneMatch(CompletableFuture::isDone);
+    }
+}
