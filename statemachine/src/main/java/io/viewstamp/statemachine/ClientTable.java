@@ -6,6 +6,8 @@ import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.format.ClientState;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.format.SnapshotHeader;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,17 @@ final class ClientTable {
 
     long getResultBytes() {
         return resultBytes;
+    }
+
+    /** Returns the next request number of each client whose results exceed {@code minBytes}, by client id. */
+    Long2LongMap findClientsWithResults(long minBytes) {
+        Long2LongMap nextNumbers = new Long2LongLinkedOpenHashMap();
+        clients.long2ObjectEntrySet().fastForEach(entry -> {
+            if (entry.getValue().getResultBytes() > minBytes) {
+                nextNumbers.put(entry.getLongKey(), entry.getValue().nextRequestNumber);
+            }
+        });
+        return nextNumbers;
     }
 
     void unregister(long clientId) {
@@ -115,7 +128,7 @@ final class ClientTable {
                 .setLowestPendingNumber(client.lowestPendingNumber)
                 .setNextRequestNumber(client.nextRequestNumber)
                 .addAllResults(LongStream.range(client.getFirstResultNumber(), client.nextRequestNumber)
-                        .mapToObj(client::getResult)
+                        .mapToObj(client::getEncodedResult)
                         .toList())));
     }
 
@@ -124,7 +137,7 @@ final class ClientTable {
             ClientEntry client = new ClientEntry();
             client.lowestPendingNumber = state.getLowestPendingNumber();
             client.nextRequestNumber = state.getNextRequestNumber() - state.getResultsCount();
-            state.getResultsList().forEach(result -> resultBytes += client.addResult(result));
+            state.getResultsList().forEach(result -> resultBytes += client.addEncodedResult(result));
             clients.put(state.getId(), client);
         }
     }
