@@ -52,6 +52,11 @@ final class Elections {
         return budget.getStoredBytes();
     }
 
+    /** Includes the shards. */
+    int getElectionCount() {
+        return electionsByName.size();
+    }
+
     Collection<Hold> getHolds() {
         return holds.values();
     }

@@ -34,6 +34,11 @@ final class ShardSets {
         this.budget = elections.budget;
     }
 
+    /** Includes the sets that are not visible. */
+    int getShardSetCount() {
+        return shardSets.size();
+    }
+
     List<ShardSet> getVisibleShardSets() {
         return shardSets.values().stream().filter(ShardSet::isVisible).toList();
     }
