@@ -76,6 +76,9 @@ public interface Replica {
     /** Returns the command at {@code opNumber}, which is above the latest checkpoint; null for a protocol entry. */
     byte @Nullable [] findCommand(long opNumber);
 
+    /** Returns the entry at {@code opNumber}, protocol entries included, or null if the log in memory lacks it. */
+    byte @Nullable [] findEntry(long opNumber);
+
     /** Returns the commands after the commit number, ordered by op-number, for a forced recovery. */
     NavigableMap<Long, byte[]> getUncommittedCommands();
 

@@ -266,6 +266,13 @@ public final class ViewstampedReplica implements Replica {
     }
 
     @Override
+    public byte @Nullable [] findEntry(long opNumber) {
+        return opNumber > state.log.getBaseOpNumber() && opNumber <= state.getOpNumber()
+                ? state.log.getEntry(opNumber)
+                : null;
+    }
+
+    @Override
     public NavigableMap<Long, byte[]> getUncommittedCommands() {
         var commands = new TreeMap<Long, byte[]>();
         for (long opNumber = state.getCommitNumber() + 1; opNumber <= state.getOpNumber(); opNumber++) {
