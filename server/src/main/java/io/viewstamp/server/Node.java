@@ -17,8 +17,11 @@ import io.viewstamp.storage.StorageEnvironment;
 import io.viewstamp.storage.StorageListener;
 import io.viewstamp.storage.StorageOptions;
 import io.viewstamp.storage.StorageRefusedException;
+import io.viewstamp.storage.UnreadableFileException;
 import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -50,6 +53,9 @@ public final class Node {
      */
     private static final long SUPERSESSION_GRACE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** Outlasts a shortage of descriptors, which cannot occur before the node has accepted connections. */
+    private static final int MAX_UNREADABLE_ATTEMPT_COUNT = 20;
+
     private final NodeIdentity identity;
     private final NodeOptions options;
     private final StorageOptions storageOptions;
@@ -70,6 +76,7 @@ public final class Node {
     /** The end of the WAL according to the witnesses, from their confirmation until the storage has opened once. */
     private @Nullable Watermark confirmedPosition;
 
+    private int unreadableAttemptCount;
     private boolean handingOver;
     private boolean stopRequested;
     private @Nullable IOException fatalError;
@@ -100,6 +107,15 @@ public final class Node {
     public CompletableFuture<Void> start() {
         controlLoop.execute(this::open);
         return started;
+    }
+
+    /** Stops the node and fails {@link #start}, unless the node has started. */
+    void cancelStart() {
+        controlLoop.execute(() -> {
+            if (!started.isDone()) {
+                requestStop();
+            }
+        });
     }
 
     /** Completes once the port, the connections and the storage are closed. */
@@ -186,12 +202,21 @@ public final class Node {
     }
 
     private void onRunEnded() {
+        Objects.requireNonNull(run).releaseState();
         run = null;
         if (stopRequested) {
             finishStop();
         } else {
             controlLoop.schedule(reopenBackoff.getNextDelayNanos(runtime.getNanoTime()), this::open);
         }
+    }
+
+    /** Returns true if the node must not wait for {@code failure} to end, as it does for a full disk. */
+    private boolean isPermanentFailure(IOException failure) {
+        if (failure instanceof UnreadableFileException || failure instanceof AccessDeniedException) {
+            return !started.isDone() || ++unreadableAttemptCount >= MAX_UNREADABLE_ATTEMPT_COUNT;
+        }
+        return failure instanceof StorageRefusedException;
     }
 
     private void reportStorageFailure(Exception cause) {
@@ -206,7 +231,7 @@ public final class Node {
 
     /** One attempt to open the storage, and the instance that runs on it. */
     private final class Run implements StorageListener, NodeInstance.Supervisor {
-        private final CompletableFuture<NodeInstance> instance = new CompletableFuture<>();
+        private volatile CompletableFuture<NodeInstance> instance = new CompletableFuture<>();
         private volatile @Nullable NodeInstance durabilityTarget;
         private @Nullable Storage storage;
         private boolean closing;
@@ -214,6 +239,10 @@ public final class Node {
 
         void start() {
             executeOpeningStep(() -> Optional.ofNullable(ShutdownRecord.findPending(storageEnvironment)), shutdown -> {
+                if (closing) {
+                    onRunEnded();
+                    return;
+                }
                 if (shutdown.isEmpty() || confirmedPosition != null) {
                     openStorage();
                     return;
@@ -226,6 +255,13 @@ public final class Node {
                     openStorage();
                 });
             });
+        }
+
+        /** Timers keep this object reachable while the next run loads the same state again. */
+        void releaseState() {
+            instance = new CompletableFuture<>();
+            durabilityTarget = null;
+            storage = null;
         }
 
         private void openStorage() {
@@ -242,8 +278,8 @@ public final class Node {
                     controlLoop.execute(() -> onSuccess.accept(result));
                 } catch (Exception e) {
                     controlLoop.execute(() -> {
-                        if (e instanceof StorageRefusedException refused) {
-                            stopWithError(refused);
+                        if (e instanceof IOException failure && isPermanentFailure(failure)) {
+                            stopWithError(failure);
                         } else {
                             reportStorageFailure(e);
                         }
@@ -258,6 +294,7 @@ public final class Node {
                 confirmedPosition = null;
                 supersessionGraceEndNanos = runtime.getNanoTime() + SUPERSESSION_GRACE_NANOS;
             }
+            unreadableAttemptCount = 0;
             storage = opened.storage();
             if (closing) {
                 closeStorage(opened.storage(), new TreeMap<>());
@@ -268,15 +305,16 @@ public final class Node {
             durabilityTarget = created;
             created.start(opened, dataPlane -> new ClusterController(identity, dataPlane));
             instance.complete(created);
-            scheduleFileVerification(opened.storage());
+            scheduleFileVerification();
         }
 
-        private void scheduleFileVerification(Storage opened) {
-            controlLoop.schedule(
-                    FILE_VERIFICATION_INTERVAL_NANOS,
-                    () -> opened.verifyFiles(
-                            runtime.getBlockingExecutor(),
-                            () -> executeUnlessClosing(() -> scheduleFileVerification(opened))));
+        private void scheduleFileVerification() {
+            controlLoop.schedule(FILE_VERIFICATION_INTERVAL_NANOS, () -> {
+                if (storage != null) {
+                    storage.verifyFiles(
+                            runtime.getBlockingExecutor(), () -> executeUnlessClosing(this::scheduleFileVerification));
+                }
+            });
         }
 
         void close() {

@@ -11,6 +11,7 @@ import io.viewstamp.storage.LocalDataDirectory;
 import io.viewstamp.storage.MappedWatermarkStore;
 import io.viewstamp.storage.StorageEnvironment;
 import io.viewstamp.storage.StorageOptions;
+import io.viewstamp.storage.StorageRefusedException;
 import io.viewstamp.storage.WatermarkStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +20,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -37,11 +39,13 @@ public final class Server implements AutoCloseable {
 
     private final ServerOptions options;
     private final NettyRuntime runtime;
+    private final WatermarkStore watermarkStore;
     private final Node node;
     private boolean closed;
 
     private Server(ServerOptions options, InetSocketAddress listenAddress, WatermarkStore watermarkStore) {
         this.options = options;
+        this.watermarkStore = watermarkStore;
         String name = options.identity().name();
         runtime = new NettyRuntime(name, listenAddress, options.eventLoopCount(), options.security(), this::exit);
         StorageEnvironment environment = new StorageEnvironment(
@@ -70,6 +74,11 @@ public final class Server implements AutoCloseable {
      * @throws IOException if the port or the data directory cannot be used
      */
     public static Server start(ServerOptions options) throws IOException {
+        return start(options, new CompletableFuture<>());
+    }
+
+    /** Starts a node as above, but throws an {@link IOException} if {@code stopRequest} completes first. */
+    public static Server start(ServerOptions options, CompletableFuture<?> stopRequest) throws IOException {
         InetSocketAddress listenAddress = SocketAddresses.resolveAddresses(
                         SocketAddresses.parseUnresolved(options.listenAddress()))
                 .getFirst();
@@ -78,10 +87,15 @@ public final class Server implements AutoCloseable {
         checkDataDirectory(options.dataDirectory());
         Server server = new Server(options, listenAddress, openWatermarkStore(options));
         try {
-            server.node.start().join();
+            CompletableFuture<Void> started = server.node.start();
+            CompletableFuture.anyOf(started, stopRequest)
+                    .exceptionally(_ -> null)
+                    .join();
+            server.node.cancelStart();
+            started.join();
             return server;
         } catch (CompletionException e) {
-            server.runtime.close();
+            server.releaseResources();
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
         }
     }
@@ -112,10 +126,11 @@ public final class Server implements AutoCloseable {
                 "viewstamp-" + UUID.nameUUIDFromBytes(realPath.toString().getBytes(UTF_8)));
     }
 
-    private static WatermarkStore openWatermarkStore(ServerOptions options) {
+    private static WatermarkStore openWatermarkStore(ServerOptions options) throws IOException {
+        String nodeName = options.identity().name();
         Path configured = options.runtimeDirectory();
         if (configured != null) {
-            return MappedWatermarkStore.open(configured);
+            return MappedWatermarkStore.open(configured, nodeName);
         }
         try {
             if (!Files.isDirectory(SHARED_MEMORY_DIRECTORY)) {
@@ -128,7 +143,9 @@ public final class Server implements AutoCloseable {
             if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
                 throw new IOException(directory + " belongs to another user");
             }
-            return MappedWatermarkStore.open(directory);
+            return MappedWatermarkStore.open(directory, nodeName);
+        } catch (StorageRefusedException e) {
+            throw new IOException("data directory " + options.dataDirectory() + " is in use: its " + e.getMessage(), e);
         } catch (IOException e) {
             LOG.warn(
                     "There is no runtime directory on tmpfs ({}), so a restart after a crash needs recovery",
@@ -174,7 +191,19 @@ public final class Server implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            runtime.close();
+            releaseResources();
+        }
+    }
+
+    private void releaseResources() {
+        runtime.close();
+        try {
+            watermarkStore.close();
+        } catch (IOException e) {
+            LOG.warn(
+                    "Cannot release the runtime directory of node {}: {}",
+                    options.identity().name(),
+                    e.toString());
         }
     }
 }

@@ -3,6 +3,7 @@ package io.viewstamp.server;
 import io.viewstamp.storage.DataDirectory;
 import io.viewstamp.storage.DataFile;
 import io.viewstamp.storage.LocalDataDirectory;
+import io.viewstamp.storage.UnreadableFileException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,9 +13,14 @@ import java.util.List;
 final class FillableDirectory implements DataDirectory {
     private final DataDirectory directory;
     private volatile boolean full;
+    private volatile boolean unreadable;
 
     FillableDirectory(Path path) {
         directory = new LocalDataDirectory(path);
+    }
+
+    void makeFilesUnreadable() {
+        unreadable = true;
     }
 
     void setFull(boolean full) {
@@ -43,6 +49,9 @@ final class FillableDirectory implements DataDirectory {
 
     @Override
     public DataFile openForReading(String name) throws IOException {
+        if (unreadable) {
+            throw new UnreadableFileException(new IOException(name + ": Input/output error"));
+        }
         return directory.openForReading(name);
     }
 

@@ -1,6 +1,7 @@
 package io.viewstamp.server;
 
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.NodeIdentity;
@@ -13,6 +14,7 @@ import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.storage.StorageEnvironment;
 import io.viewstamp.storage.StorageOptions;
 import io.viewstamp.storage.WatermarkStore;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -49,6 +51,8 @@ final class TestNode implements NodeObserver {
     final AtomicInteger storageFailureCount = new AtomicInteger();
     final AtomicInteger openCount = new AtomicInteger();
     final AtomicBoolean failNextCommand = new AtomicBoolean();
+
+    volatile WeakReference<Replica> lastReplica;
 
     private final List<String> seeds;
     private final int loopCount;
@@ -139,5 +143,10 @@ final class TestNode implements NodeObserver {
     @Override
     public void onOpened() {
         openCount.incrementAndGet();
+    }
+
+    @Override
+    public void onReplicaOutput(long groupId, Replica replica) {
+        lastReplica = new WeakReference<>(replica);
     }
 }

@@ -19,7 +19,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +32,6 @@ public final class LocalDataDirectory implements DataDirectory {
     private static final int MIN_ALIGNED_BUFFER_BYTES = 256 * 1024;
     private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = new ThreadLocal<>();
 
-    /** Closing any descriptor of a file drops the process's POSIX lock on it, so a second attempt must not open it. */
-    private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
-
     private final Path path;
 
     public LocalDataDirectory(Path path) {
@@ -45,35 +41,7 @@ public final class LocalDataDirectory implements DataDirectory {
     @Override
     public Closeable lock() throws IOException {
         createDurably(path);
-        Path realPath = path.toRealPath();
-        if (!LOCKED_PATHS.add(realPath)) {
-            throw new StorageRefusedException(this + " is already open in this process");
-        }
-        try {
-            FileChannel channel = lockFile(path.resolve(LOCK_FILE_NAME));
-            return () -> {
-                if (channel.isOpen()) {
-                    channel.close();
-                    LOCKED_PATHS.remove(realPath);
-                }
-            };
-        } catch (IOException e) {
-            LOCKED_PATHS.remove(realPath);
-            throw e;
-        }
-    }
-
-    private FileChannel lockFile(Path file) throws IOException {
-        FileChannel channel = FileChannel.open(file, CREATE, WRITE);
-        try {
-            if (channel.tryLock() == null) {
-                throw new StorageRefusedException(this + " is locked by another process");
-            }
-            return channel;
-        } catch (IOException e) {
-            channel.close();
-            throw e;
-        }
+        return FileLocks.lockFile(path, LOCK_FILE_NAME, toString());
     }
 
     private static void createDurably(Path directory) throws IOException {
@@ -116,7 +84,13 @@ public final class LocalDataDirectory implements DataDirectory {
 
     @Override
     public DataFile openForReading(String name) throws IOException {
-        return new ChannelFile(name, FileChannel.open(path.resolve(name), READ), false);
+        try {
+            return new ChannelFile(name, FileChannel.open(path.resolve(name), READ), false);
+        } catch (NoSuchFileException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new UnreadableFileException(e);
+        }
     }
 
     @Override

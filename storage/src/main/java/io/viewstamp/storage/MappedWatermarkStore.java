@@ -1,19 +1,21 @@
 package io.viewstamp.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,42 +34,90 @@ public final class MappedWatermarkStore implements WatermarkStore {
     private static final int SEQUENCE_OFFSET = 40;
     private static final int SIZE_BYTES = SEQUENCE_OFFSET + Long.BYTES;
 
-    private final Path file;
+    private static final String WATERMARK_FILE_NAME = "watermark";
+    private static final String PREPARED_FILE_NAME = "watermark.tmp";
+    private static final String CLAIM_FILE_NAME = "watermark.claim";
+    private static final String OWNER_FILE_PREFIX = "watermark.owner-";
+
+    private final Path directory;
     private final UUID bootId;
+    private Closeable directoryLock = () -> {};
+
+    /** Null if the run has no watermark. */
     private @Nullable ByteBuffer mapping;
 
     MappedWatermarkStore(Path runtimeDirectory, UUID bootId) {
-        this.file = runtimeDirectory.resolve("watermark");
+        this.directory = runtimeDirectory;
         this.bootId = bootId;
     }
 
     /**
-     * Creates {@code runtimeDirectory}, which only this node may use. Returns {@link WatermarkStore#NONE} if it cannot
-     * be created or is not on tmpfs, or if the system has no boot id.
+     * Creates and locks {@code runtimeDirectory}. Returns {@link WatermarkStore#NONE} if it cannot be created or is not
+     * on tmpfs, or if the system has no boot id.
+     *
+     * @throws StorageRefusedException if another node is using the directory
      */
-    public static WatermarkStore open(Path runtimeDirectory) {
+    public static WatermarkStore open(Path runtimeDirectory, String nodeName) throws StorageRefusedException {
         String reason;
         try {
             Files.createDirectories(runtimeDirectory);
             String type = Files.getFileStore(runtimeDirectory).type();
             if (type.equals("tmpfs")) {
-                return new MappedWatermarkStore(
+                var store = new MappedWatermarkStore(
                         runtimeDirectory,
                         UUID.fromString(Files.readString(BOOT_ID_FILE).strip()));
+                store.acquireDirectory(nodeName);
+                return store;
             }
             reason = "its file system is " + type + ", not tmpfs";
+        } catch (StorageRefusedException e) {
+            throw e;
         } catch (IOException | IllegalArgumentException e) {
             reason = e.toString();
         }
+        logUnusableDirectory(runtimeDirectory, reason);
+        return NONE;
+    }
+
+    private static void logUnusableDirectory(Path runtimeDirectory, String reason) {
         LOG.warn(
                 "Runtime directory {} cannot hold the sync watermark ({}), so a restart after a crash needs recovery",
                 runtimeDirectory,
                 reason);
-        return NONE;
+    }
+
+    /** Discards the watermark of another node, which would prove this node's disk old. */
+    void acquireDirectory(String nodeName) throws IOException {
+        directoryLock = FileLocks.lockFile(directory, "watermark.lock", "runtime directory " + directory);
+        // An empty file needs no space.
+        Path ownerFile = directory.resolve(OWNER_FILE_PREFIX + UUID.nameUUIDFromBytes(nodeName.getBytes(UTF_8)));
+        try (DirectoryStream<Path> ownerFiles = Files.newDirectoryStream(directory, OWNER_FILE_PREFIX + "*")) {
+            for (Path file : ownerFiles) {
+                if (!file.equals(ownerFile)) {
+                    LOG.warn("Discarding the sync watermark of another node in runtime directory {}", directory);
+                    delete();
+                    Files.delete(file);
+                }
+            }
+            Files.write(ownerFile, new byte[0]);
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
     }
 
     @Override
     public @Nullable Watermark read() throws IOException {
+        return readFile(WATERMARK_FILE_NAME);
+    }
+
+    @Override
+    public @Nullable Watermark readPrepared() throws IOException {
+        return readFile(PREPARED_FILE_NAME);
+    }
+
+    private @Nullable Watermark readFile(String name) throws IOException {
+        Path file = directory.resolve(name);
         ByteBuffer buffer;
         try {
             buffer = ByteBuffer.wrap(Files.readAllBytes(file));
@@ -75,7 +125,7 @@ public final class MappedWatermarkStore implements WatermarkStore {
             return null;
         }
         if (buffer.capacity() != SIZE_BYTES || buffer.getLong() != MAGIC_AND_VERSION) {
-            LOG.warn("Ignoring the sync watermark {}: unknown format", file);
+            LOG.warn("Ignoring {}: unknown format", file);
             return null;
         }
         return bootId.equals(new UUID(buffer.getLong(), buffer.getLong()))
@@ -83,34 +133,74 @@ public final class MappedWatermarkStore implements WatermarkStore {
                 : null;
     }
 
+    /** Leaves no file if the write fails, as on a full tmpfs. That costs at most a recovery. */
+    private void writeOrDeleteFile(String name, Watermark watermark) throws IOException {
+        Path file = directory.resolve(name);
+        try {
+            Files.createDirectories(directory);
+            Files.write(
+                    file,
+                    ByteBuffer.allocate(SIZE_BYTES)
+                            .putLong(MAGIC_AND_VERSION)
+                            .putLong(bootId.getMostSignificantBits())
+                            .putLong(bootId.getLeastSignificantBits())
+                            .putLong(watermark.runNumber())
+                            .putLong(watermark.runId())
+                            .putLong(watermark.frameSequence())
+                            .array());
+        } catch (IOException e) {
+            logUnusableDirectory(directory, e.toString());
+            Files.deleteIfExists(file);
+        }
+    }
+
     @Override
-    public void create(Watermark watermark) throws IOException {
-        Path temporaryFile = file.resolveSibling("watermark.tmp");
-        Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
-        Files.write(
-                temporaryFile,
-                ByteBuffer.allocate(SIZE_BYTES)
-                        .putLong(MAGIC_AND_VERSION)
-                        .putLong(bootId.getMostSignificantBits())
-                        .putLong(bootId.getLeastSignificantBits())
-                        .putLong(watermark.runNumber())
-                        .putLong(watermark.runId())
-                        .putLong(watermark.frameSequence())
-                        .array());
-        try (FileChannel channel = FileChannel.open(temporaryFile, READ, WRITE)) {
+    public void prepare(Watermark watermark) throws IOException {
+        writeOrDeleteFile(PREPARED_FILE_NAME, watermark);
+    }
+
+    @Override
+    public void activatePrepared() throws IOException {
+        Files.deleteIfExists(directory.resolve(CLAIM_FILE_NAME));
+        mapping = null;
+        Path preparedFile = directory.resolve(PREPARED_FILE_NAME);
+        if (!Files.exists(preparedFile)) {
+            // The previous run's watermark would prove a copy of that run current.
+            delete();
+            return;
+        }
+        try (FileChannel channel = FileChannel.open(preparedFile, READ, WRITE)) {
             mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES);
         }
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(preparedFile, directory.resolve(WATERMARK_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** The file has the format of a watermark, with the claim id as its frame sequence. */
+    @Override
+    public long reserveClaimId(long runId, long newClaimId) throws IOException {
+        Watermark claim = readFile(CLAIM_FILE_NAME);
+        if (claim != null && claim.runId() == runId) {
+            return claim.frameSequence();
+        }
+        writeOrDeleteFile(CLAIM_FILE_NAME, new Watermark(0, runId, newClaimId));
+        return newClaimId;
     }
 
     /** One aligned store, which a killed process cannot leave half done. */
     @Override
     public void advance(long frameSequence) {
-        LONG_VIEW.setVolatile(Objects.requireNonNull(mapping), SEQUENCE_OFFSET, frameSequence);
+        if (mapping != null) {
+            LONG_VIEW.setVolatile(mapping, SEQUENCE_OFFSET, frameSequence);
+        }
     }
 
     @Override
     public void delete() throws IOException {
-        Files.deleteIfExists(file);
+        Files.deleteIfExists(directory.resolve(WATERMARK_FILE_NAME));
+    }
+
+    @Override
+    public void close() throws IOException {
+        directoryLock.close();
     }
 }

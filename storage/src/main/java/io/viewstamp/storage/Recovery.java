@@ -48,19 +48,31 @@ final class Recovery {
         // A killed process may have renamed the manifest without syncing it; nothing may be deleted on that basis.
         environment.directory().sync();
         Recovery recovery = new Recovery(options, environment.directory());
-        recovery.recover(
-                confirmedPosition != null
-                        ? confirmedPosition
-                        : environment.watermarkStore().read());
+        recovery.recover(environment.watermarkStore(), confirmedPosition);
         return recovery;
     }
 
-    private void recover(@Nullable Watermark watermark) throws IOException {
+    /** Completes a start that was interrupted after it had replaced the manifest. */
+    private static @Nullable Watermark readWatermark(
+            WatermarkStore store, @Nullable Manifest manifest, @Nullable Watermark confirmedPosition)
+            throws IOException {
+        Watermark prepared = store.readPrepared();
+        if (prepared != null && manifest != null && prepared.runId() == manifest.runId()) {
+            store.activatePrepared();
+        }
+        Watermark stored = store.read();
+        return confirmedPosition == null || (stored != null && stored.runNumber() > confirmedPosition.runNumber())
+                ? stored
+                : confirmedPosition;
+    }
+
+    private void recover(WatermarkStore store, @Nullable Watermark confirmedPosition) throws IOException {
         Manifest manifest = fileNames.contains(Manifest.FILE_NAME) ? Manifest.readFrom(directory) : null;
         if (manifest != null && !manifest.nodeName().equals(options.nodeName())) {
             throw new StorageRefusedException(
                     directory + " belongs to node " + manifest.nodeName() + ", not to node " + options.nodeName());
         }
+        Watermark watermark = readWatermark(store, manifest, confirmedPosition);
         nextRunNumber = 1
                 + Math.max(manifest == null ? 0 : manifest.runNumber(), watermark == null ? 0 : watermark.runNumber());
         for (String name : fileNames) {

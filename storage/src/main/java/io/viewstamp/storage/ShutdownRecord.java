@@ -34,8 +34,9 @@ public record ShutdownRecord(Watermark position, SortedMap<String, String> addre
      * A record that nothing on this machine contradicts.
      *
      * @param confirmedLocally the runtime directory has outlasted that shutdown, and no run has begun with it since
+     * @param claimId identifies the claim; a start that continues an interrupted one has the same id
      */
-    public record Pending(ShutdownRecord record, boolean confirmedLocally) {}
+    public record Pending(ShutdownRecord record, boolean confirmedLocally, long claimId) {}
 
     /** Returns the record of the directory's last run, unless the watermark shows a later run. Blocks. */
     public static @Nullable Pending findPending(StorageEnvironment environment) throws IOException {
@@ -50,10 +51,13 @@ public record ShutdownRecord(Watermark position, SortedMap<String, String> addre
                 return null;
             }
             Watermark watermark = environment.watermarkStore().read();
-            if (watermark == null || watermark.runNumber() < record.position.runNumber()) {
-                return new Pending(record, false);
+            boolean confirmedLocally = record.position.toRevoked().equals(watermark);
+            if (!confirmedLocally && watermark != null && watermark.runNumber() >= record.position.runNumber()) {
+                return null;
             }
-            return watermark.equals(record.position.toRevoked()) ? new Pending(record, true) : null;
+            long newClaimId = environment.random().nextLong();
+            long claimId = environment.watermarkStore().reserveClaimId(record.position.runId(), newClaimId);
+            return new Pending(record, confirmedLocally, claimId);
         }
     }
 

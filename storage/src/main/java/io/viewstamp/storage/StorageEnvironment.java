@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  *
  * @param walExecutor writes and syncs the WAL
  * @param backgroundExecutor reads and writes checkpoints, and prepares and reclaims WAL segments
- * @param random used only within {@link Storage#open}; seeded differently in each process
+ * @param random used only while the storage is being opened; seeded differently in each process
  * @param nanoSleeper blocks the WAL executor for up to the given time
  */
 public record StorageEnvironment(

@@ -16,7 +16,20 @@ public interface WatermarkStore {
         }
 
         @Override
-        public void create(Watermark watermark) {}
+        public @Nullable Watermark readPrepared() {
+            return null;
+        }
+
+        @Override
+        public void prepare(Watermark watermark) {}
+
+        @Override
+        public void activatePrepared() {}
+
+        @Override
+        public long reserveClaimId(long runId, long newClaimId) {
+            return newClaimId;
+        }
 
         @Override
         public void advance(long frameSequence) {}
@@ -29,13 +42,29 @@ public interface WatermarkStore {
     @Nullable
     Watermark read() throws IOException;
 
-    /** Atomically replaces the watermark. */
-    void create(Watermark watermark) throws IOException;
+    /** Returns the watermark of a start that ended between {@link #prepare} and {@link #activatePrepared}, or null. */
+    @Nullable
+    Watermark readPrepared() throws IOException;
 
-    /** Atomically updates the position in the watermark that {@link #create} wrote, without a system call. */
+    /** Stores the first watermark of a new run beside the current one, before the manifest names that run. */
+    void prepare(Watermark watermark) throws IOException;
+
+    /** Forgets the claim id, and then atomically replaces the watermark with the prepared one. */
+    void activatePrepared() throws IOException;
+
+    /**
+     * Returns the id with which to claim the shutdown of {@code runId}: that of an interrupted start, or else {@code
+     * newClaimId}. The id ends before any replica starts, so it never lets a second process resume.
+     */
+    long reserveClaimId(long runId, long newClaimId) throws IOException;
+
+    /** Atomically updates the position in the watermark that {@link #activatePrepared} set, without a system call. */
     void advance(long frameSequence);
 
     void delete() throws IOException;
+
+    /** Lets another process use the store. */
+    default void close() throws IOException {}
 
     /**
      * A position in one run of the WAL. Each {@link Storage#open} starts a run.

@@ -75,8 +75,9 @@ final class WriteAheadLog implements Closeable {
             writeRecord(record, RecordCodec.estimateSizeBytes(record));
         }
         writer.syncFrame();
+        environment.watermarkStore().prepare(new Watermark(runNumber, runId, writer.getSyncedFrameSequence()));
         createManifest().writeTo(environment.directory());
-        environment.watermarkStore().create(new Watermark(runNumber, runId, writer.getSyncedFrameSequence()));
+        environment.watermarkStore().activatePrepared();
         started = true;
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +64,18 @@ final class NodeRunner implements AutoCloseable {
 
     void startNode(ServerOptions.Builder builder) {
         try {
-            servers.add(Server.start(builder.setSecurity(security)
-                    .setExitHandler(reason ->
-                            stopRequest.completeExceptionally(new CommandException(ExitCode.NEGATIVE, reason)))
-                    .build()));
+            servers.add(Server.start(
+                    builder.setSecurity(security)
+                            .setExitHandler(reason ->
+                                    stopRequest.completeExceptionally(new CommandException(ExitCode.NEGATIVE, reason)))
+                            .build(),
+                    stopRequest));
         } catch (IllegalArgumentException e) {
             throw CommandException.ofUsage(String.valueOf(e.getMessage()));
         } catch (IOException e) {
+            if (stopRequest.state() == Future.State.SUCCESS) {
+                throw new CommandException(ExitCode.SUCCESS, "stopped before the node had started");
+            }
             throw new CommandException(ExitCode.NEGATIVE, "cannot start the node: " + CommandException.describe(e));
         }
     }

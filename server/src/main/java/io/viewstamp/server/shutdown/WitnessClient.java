@@ -64,12 +64,12 @@ public final class WitnessClient {
         });
     }
 
-    /** Tells {@code callback} whether a majority confirms the shutdown, which it does for at most one call. */
+    /** Tells {@code callback} whether a majority confirms the shutdown, which it does for at most one claim id. */
     public void claimShutdown(ShutdownRecord.Pending shutdown, Consumer<Boolean> callback) {
         Claim claim = new Claim(shutdown, callback);
         PeerHello.Builder request = PeerHello.newBuilder()
                 .setRunId(shutdown.record().position().runId())
-                .setClaimId(runtime.createRandom().nextLong());
+                .setClaimId(shutdown.claimId());
         shutdown.record()
                 .addressesByWitness()
                 .forEach((witness, address) -> claim.callWitness(address, createHello(witness, request), 0));

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -32,12 +33,27 @@ public final class Loop implements Executor {
     private final SequencedSet<FramedChannel> evictableChannels = new LinkedHashSet<>();
     private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
     private final ArrayDeque<FramedChannel> unflushedChannels = new ArrayDeque<>();
+    private final Set<Timer> timers = ConcurrentHashMap.newKeySet();
     private final Outbox[] outboxes;
     private final AtomicLong startedTaskCount = new AtomicLong();
     private byte[] scratch = new byte[0];
     private long iterationNumber;
     private boolean iterationEndRequested;
     private volatile boolean stopped;
+
+    /** Refers to its task only until the loop stops, so that the event loop does not keep a closed run reachable. */
+    private static final class Timer implements Runnable {
+        private volatile Runnable task = () -> {};
+
+        void cancel() {
+            task = () -> {};
+        }
+
+        @Override
+        public void run() {
+            task.run();
+        }
+    }
 
     /** The tasks that this loop posts to one target. */
     private static final class Outbox {
@@ -102,7 +118,15 @@ public final class Loop implements Executor {
     }
 
     public void schedule(long delayNanos, Runnable task) {
-        eventLoop.schedule(delayNanos, () -> runGuarded(task));
+        Timer timer = new Timer();
+        timer.task = () -> {
+            timers.remove(timer);
+            runGuarded(task);
+        };
+        timers.add(timer);
+        if (!stopped) {
+            eventLoop.schedule(delayNanos, timer);
+        }
     }
 
     /** Runs {@code task} at the end of this iteration, before the connections are flushed. */
@@ -143,6 +167,7 @@ public final class Loop implements Executor {
     /** Stops running tasks at once. Then, on the loop, closes its connections and runs {@code onStopped}. */
     public void stop(Runnable onStopped) {
         stopped = true;
+        timers.forEach(Timer::cancel);
         eventLoop.execute(() -> {
             List.copyOf(channels).forEach(FramedChannel::close);
             onStopped.run();

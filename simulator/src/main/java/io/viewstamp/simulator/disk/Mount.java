@@ -104,6 +104,27 @@ public final class Mount implements DataDirectory, WatermarkStore {
     }
 
     @Override
+    public @Nullable Watermark readPrepared() {
+        return getDisk().preparedWatermark;
+    }
+
+    @Override
+    public void prepare(Watermark watermark) {
+        getDisk().preparedWatermark = watermark;
+    }
+
+    @Override
+    public void activatePrepared() {
+        getDisk().claimIdsByRunId.clear();
+        create(Objects.requireNonNull(readPrepared()));
+        disk.preparedWatermark = null;
+    }
+
+    @Override
+    public long reserveClaimId(long runId, long newClaimId) {
+        return getDisk().claimIdsByRunId.computeIfAbsent(runId, _ -> newClaimId);
+    }
+
     public void create(Watermark watermark) {
         getDisk().setWatermark(watermark);
     }

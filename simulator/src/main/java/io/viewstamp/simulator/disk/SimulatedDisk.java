@@ -27,6 +27,11 @@ public final class SimulatedDisk {
     private final List<Consumer<Map<String, Inode>>> unsyncedChanges = new ArrayList<>();
 
     private final Set<String> damagedFiles = new TreeSet<>();
+    final Map<Long, Long> claimIdsByRunId = new TreeMap<>();
+
+    @Nullable
+    Watermark preparedWatermark;
+
     private @Nullable Watermark watermark;
     private @Nullable Mount mount;
     private long capacityBytes = Long.MAX_VALUE;
@@ -102,6 +107,8 @@ public final class SimulatedDisk {
     public void losePower() {
         unmount();
         watermark = null;
+        preparedWatermark = null;
+        claimIdsByRunId.clear();
         unsyncedChanges.removeIf(_ -> random.nextBoolean());
         syncDirectory();
         files.clear();
