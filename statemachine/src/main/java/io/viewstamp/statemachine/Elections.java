@@ -112,7 +112,7 @@ final class Elections {
         checkCandidateTtl(session);
         Election election = electionsByName.get(name);
         if (election != null && election.shardSet != null) {
-            if (!election.shardSet.isIdle()) {
+            if (!election.shardSet.isReplaceable()) {
                 throw new RequestException(
                         FailureCode.INVALID_ARGUMENT,
                         "election=" + name + " is a shard of shard_set=" + election.shardSet.name);

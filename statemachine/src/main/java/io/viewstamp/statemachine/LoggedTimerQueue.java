@@ -2,14 +2,18 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.TimerList;
+import io.viewstamp.statemachine.format.TimerProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 
 /** Appends, on the primary, the entries that name the {@link LoggedTimers} whose deadlines have passed. */
 final class LoggedTimerQueue {
     /** Bounds the time for which one entry occupies the event loop. */
     private static final int MAX_TIMERS_PER_TICK = 1024;
+
+    private static final long PROGRESS_INTERVAL_MILLIS = 1000;
 
     private final ServiceContext context;
     private final LoggedTimers timers;
@@ -23,10 +27,19 @@ final class LoggedTimerQueue {
 
     private long lastQueuedId;
 
+    /** The timers up to this id have run since {@link #progressStartNanos}, and no entry has recorded that. */
+    private long progressLastId;
+
+    private long progressStartNanos;
+
     LoggedTimerQueue(ServiceContext context, LoggedTimers timers, LogWriter log) {
         this.context = context;
         this.timers = timers;
         this.log = log;
+        // Progress then never advances a deadline on this replica, which would disorder the queue.
+        timers.setDeadlines(context);
+        this.progressLastId = timers.lastId;
+        this.progressStartNanos = context.getNanoTime();
     }
 
     void tick() {
@@ -39,7 +52,23 @@ final class LoggedTimerQueue {
             queue.removeIf(timer -> !timers.isRunning(timer));
         }
         if (!queue.isEmpty()) {
-            submitElapsedTimers(context.getNanoTime());
+            long nowNanos = context.getNanoTime();
+            submitElapsedTimers(nowNanos);
+            submitProgressIfDue(nowNanos);
+        }
+    }
+
+    private void submitProgressIfDue(long nowNanos) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - progressStartNanos);
+        if (elapsedMillis < PROGRESS_INTERVAL_MILLIS) {
+            return;
+        }
+        TimerProgress.Builder progress =
+                TimerProgress.newBuilder().setLastId(progressLastId).setElapsedMillis(elapsedMillis);
+        if (!timers.needsProgressEntries.getAsBoolean()
+                || log.submit(LogEntry.newBuilder().setTimerProgress(progress))) {
+            progressLastId = timers.lastId;
+            progressStartNanos = nowNanos;
         }
     }
 

@@ -1,9 +1,11 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.statemachine.format.TimerProgress;
 import io.viewstamp.statemachine.format.TimerState;
 import java.util.Collection;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class LoggedTimers {
     static final class Timer {
         final long id;
-        private final long durationMillis;
+
+        /** Without the progress that the log has recorded. */
+        private long durationMillis;
+
         private final Runnable action;
 
         /** Not replicated. Each replica counts from its own execution, so a view change does not restart the timer. */
@@ -31,6 +36,16 @@ final class LoggedTimers {
 
     /** Not replicated: the timers up to this id have their deadline. */
     private long lastScheduledId;
+
+    /** Not replicated: a timer's deadline may be later than its remaining duration. */
+    private boolean hasNewProgress;
+
+    /** True while a timer runs that must not start again when its replicas restart. */
+    final BooleanSupplier needsProgressEntries;
+
+    LoggedTimers(BooleanSupplier needsProgressEntries) {
+        this.needsProgressEntries = needsProgressEntries;
+    }
 
     Timer start(long durationMillis, Runnable action) {
         Timer timer = new Timer(++lastId, durationMillis, action);
@@ -52,6 +67,13 @@ final class LoggedTimers {
         }
     }
 
+    void applyProgress(TimerProgress progress) {
+        for (Timer timer : timers.headMap(progress.getLastId(), true).values()) {
+            timer.durationMillis = Math.max(0, timer.durationMillis - progress.getElapsedMillis());
+        }
+        hasNewProgress = true;
+    }
+
     boolean isRunning(Timer timer) {
         return timers.containsKey(timer.id);
     }
@@ -64,13 +86,17 @@ final class LoggedTimers {
         return timers.tailMap(id, false).values();
     }
 
-    /** Gives every new timer its deadline on this replica's clock. */
+    /** Gives every new timer its deadline on this replica's clock, and advances those that it started later than the primary. */
     void setDeadlines(ServiceContext context) {
-        if (lastScheduledId != lastId) {
+        if (lastScheduledId != lastId || hasNewProgress) {
             long nowNanos = context.getNanoTime();
-            for (Timer timer : getTimersAfter(lastScheduledId)) {
-                timer.deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timer.durationMillis);
+            for (Timer timer : getTimersAfter(hasNewProgress ? 0 : lastScheduledId)) {
+                long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timer.durationMillis);
+                if (timer.id > lastScheduledId || deadlineNanos - timer.deadlineNanos < 0) {
+                    timer.deadlineNanos = deadlineNanos;
+                }
             }
+            hasNewProgress = false;
             lastScheduledId = lastId;
         }
     }

@@ -12,7 +12,7 @@ import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.format.ManagedSetState;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.ShardSetState;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -28,12 +28,12 @@ final class ManagedShardSet extends ShardSet {
     private static final int MAX_FORMER_SHARD_COUNTS = 32;
 
     final ShardHandoffs handoffs = new ShardHandoffs(this);
-    final ShardAssignment assignment = new ShardAssignment(handoffs::markShard);
+    final ShardAssignment assignment = new ShardAssignment(handoffs::markShard, () -> table.hasLevelThree);
     final WorkerTable workers = new WorkerTable(this);
     final JoinBatch joins = new JoinBatch(this);
 
-    /** The first count and the latest ones before resizes. */
-    final List<Integer> formerShardCounts = new ArrayList<>();
+    /** The counts before resizes; below feature level 3, only the first and the latest ones. */
+    final IntArrayList formerShardCounts = new IntArrayList();
 
     /** The last member's session expired. The set then stays visible, so that its unowned shards raise an alert. */
     boolean isAbandoned;
@@ -60,7 +60,8 @@ final class ManagedShardSet extends ShardSet {
                     .setValue(source.getMemberValue(session))
                     .build();
             source.unregisterMember(session, request.getValue());
-            ShardMember member = shardSet.addMember(session, createSettings(request, session.generation));
+            ShardMember member =
+                    shardSet.addMember(session, createSettings(request, session.generation, session.generation));
             shardSet.workers.attachMember(
                     shardSet.workers.createWorker(member.settings, Worker.Capacity.of(request), session.id), member);
         }
@@ -84,9 +85,19 @@ final class ManagedShardSet extends ShardSet {
 
     @Override
     boolean acceptsShardCount(JoinShardSetRequest request) {
-        // A client that cannot follow a resize changes the count by joining the set while it is idle.
+        // Below feature level 3, a client that cannot follow a resize undoes it by joining the set while it is idle.
         return request.getShardCount() == getShardCount()
-                || (formerShardCounts.contains(request.getShardCount()) && (request.getAcceptsResize() || !isIdle()));
+                || (formerShardCounts.contains(request.getShardCount())
+                        && (request.getAcceptsResize() || !isReplaceable()));
+    }
+
+    @Override
+    boolean isReplaceable() {
+        return table.hasLevelThree
+                ? !isVisible()
+                        && formerShardCounts.isEmpty()
+                        && workers.getWorkers().stream().noneMatch(Worker::hasOperatorSettings)
+                : isIdle();
     }
 
     @Override
@@ -122,11 +133,14 @@ final class ManagedShardSet extends ShardSet {
         return getMember(session).settings.getInstanceId();
     }
 
-    void join(JoinShardSetRequest request, Session session, long opNumber, long seed) {
-        MemberSettings settings = createSettings(request, opNumber);
+    void join(JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
         Worker worker = workers.findWorker(request.getInstanceId(), request.getValue());
+        MemberSettings settings =
+                createSettings(request, opNumber, chooseIncarnation(request, session, worker, maxIncarnation));
         if (worker != null && worker.member != null) {
             replaceMember(worker.member, settings);
+        } else if (worker != null && settings.getIncarnation() < worker.formerIncarnation) {
+            throw newReplacedException(settings, "incarnation=" + worker.formerIncarnation);
         } else {
             joins.addJoin(members.isEmpty());
             assignment.clearOperatorMoves();
@@ -137,13 +151,26 @@ final class ManagedShardSet extends ShardSet {
         }
         assignment.setCapacity(worker, Worker.Capacity.of(request));
         worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
+        workers.inheritDrain(worker);
         workers.attachMember(worker, addMember(session, settings));
+        workers.mergeDuplicates(worker);
         isAbandoned = false;
     }
 
-    private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber) {
-        // An incarnation from before a restore may exceed the op-number, and must not outrank later first joins.
-        long incarnation = request.getIncarnation() == 0 ? opNumber : Math.min(request.getIncarnation(), opNumber);
+    private long chooseIncarnation(
+            JoinShardSetRequest request, Session session, @Nullable Worker worker, long maxIncarnation) {
+        if (request.getIncarnation() != 0) {
+            // One from an earlier group below feature level 3 may be too high, and must not outrank later first joins.
+            return Math.min(request.getIncarnation(), maxIncarnation);
+        }
+        if (!table.hasLevelThree) {
+            return maxIncarnation;
+        }
+        // A process that never learns the result of this join sends the session's generation in its next one.
+        return Math.max(session.generation, worker == null ? 0 : worker.getIncarnation() + 1);
+    }
+
+    private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {
         long releaseTimeoutMillis = request.getReleaseTimeoutMillis();
         return MemberSettings.newBuilder()
                 .setId(opNumber)
@@ -157,13 +184,17 @@ final class ManagedShardSet extends ShardSet {
 
     private void replaceMember(ShardMember predecessor, MemberSettings successor) {
         if (successor.getIncarnation() < predecessor.settings.getIncarnation()) {
-            throw new RequestException(
-                    FailureCode.ALREADY_EXISTS,
-                    "instance_id=" + successor.getInstanceId() + " of shard_set=" + name
-                            + " has been taken over by a later process with session_id=" + predecessor.session.id);
+            throw newReplacedException(successor, "session_id=" + predecessor.session.id);
         }
         predecessor.isReplaced = true;
         table.effects.replacedSession = predecessor.session;
+    }
+
+    private RequestException newReplacedException(MemberSettings refused, String laterProcess) {
+        return new RequestException(
+                FailureCode.ALREADY_EXISTS,
+                "instance_id=" + refused.getInstanceId() + " of shard_set=" + name
+                        + " has been taken over by a later process with " + laterProcess);
     }
 
     ShardMember addMember(Session session, MemberSettings settings) {
@@ -177,8 +208,10 @@ final class ManagedShardSet extends ShardSet {
     }
 
     void startLeaving(ShardMember member) {
-        if (member.worker != null) {
-            workers.markAbsent(member.worker);
+        Worker worker = member.worker;
+        if (worker != null) {
+            workers.markAbsent(worker);
+            workers.mergeDuplicates(worker);
             assignment.clearOperatorMoves();
         }
     }
@@ -218,8 +251,8 @@ final class ManagedShardSet extends ShardSet {
         if (!formerShardCounts.contains(getShardCount())) {
             formerShardCounts.add(getShardCount());
         }
-        if (formerShardCounts.size() > MAX_FORMER_SHARD_COUNTS) {
-            formerShardCounts.remove(/* index */ 1);
+        if (!table.hasLevelThree && formerShardCounts.size() > MAX_FORMER_SHARD_COUNTS) {
+            formerShardCounts.removeInt(1);
         }
         addElections(shardCount);
         assignment.clearOperatorMoves();

@@ -90,7 +90,11 @@ final class NamespaceState {
     NamespaceInfo getInfo() {
         return NamespaceInfo.newBuilder()
                 .setLifecycle(lifecycle)
-                .setRevision(keys.getRevision())
+                // The next group of the namespace starts its revisions, and with them its incarnations, above a sealed
+                // one's.
+                .setRevision(Math.max(
+                        keys.getRevision(),
+                        lifecycle == NamespaceInfo.Lifecycle.SEALED ? shardSets.incarnations.lastNumber : 0))
                 .setCompactRevision(keys.getCompactRevision())
                 .setKeyCount(keys.tree.getRecordCount())
                 .setStoredBytes(keys.getStoredBytes())
@@ -207,6 +211,7 @@ final class NamespaceState {
         if (hasFeatureLevel(2)) {
             shardSets.enableManagedSets();
         }
+        shardSets.hasLevelThree = hasFeatureLevel(3);
     }
 
     private void applyInternalEntry(long opNumber, LogEntry entry) {
@@ -225,6 +230,7 @@ final class NamespaceState {
                 }
             }
             case ELAPSED_TIMERS -> entry.getElapsedTimers().getIdsList().forEach(shardSets.timers::fire);
+            case TIMER_PROGRESS -> shardSets.timers.applyProgress(entry.getTimerProgress());
             case ADVANCE_REVISION -> keys.commit(true);
             case COMPACT_REVISION -> {
                 if (entry.getCompactRevision() > keys.getCompactRevision()) {
@@ -354,7 +360,8 @@ final class NamespaceState {
                     // The holder of this id in the previous group could renew the new session.
                     GrantDelay.checkElapsed(this);
                 }
-                Session session = sessions.openSession(command.getOpenSession(), opNumber);
+                Session session = shardSets.incarnations.executeWithNextNumber(
+                        this, opNumber, generation -> sessions.openSession(command.getOpenSession(), generation));
                 effects.openedSession = session;
                 result.setSession(describeSession(session, session.ttlMillis));
             }
@@ -378,8 +385,15 @@ final class NamespaceState {
                         command.getProclaim().getFence(), command.getProclaim().getValue());
             case JOIN_SHARD_SET -> {
                 JoinShardSetRequest request = command.getJoinShardSet();
-                ShardMembershipInfo membership = shardSets.join(
-                        request, sessions.getSession(request.getSession()), opNumber, entry.getPreferenceSeed());
+                ShardMembershipInfo membership = shardSets.incarnations.executeWithNextNumber(
+                        this,
+                        opNumber,
+                        maxIncarnation -> shardSets.join(
+                                request,
+                                sessions.getSession(request.getSession()),
+                                opNumber,
+                                maxIncarnation,
+                                entry.getPreferenceSeed()));
                 if (membership != null) {
                     result.setMembership(membership);
                 }

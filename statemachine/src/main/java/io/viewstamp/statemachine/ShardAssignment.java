@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class ShardAssignment {
 
     private final WorkerRanking ranking = new WorkerRanking();
     private final IntConsumer onAssigneeChanged;
+    private final BooleanSupplier hasLevelThree;
     private final TreeSet<Integer> unassignedIndexes = new TreeSet<>();
 
     /** Apart from the others, because fewer workers may receive them. */
@@ -35,7 +37,8 @@ final class ShardAssignment {
     private int shardCount;
 
     /** @param onAssigneeChanged receives the shard's index, and must not call back */
-    ShardAssignment(IntConsumer onAssigneeChanged) {
+    ShardAssignment(IntConsumer onAssigneeChanged, BooleanSupplier hasLevelThree) {
+        this.hasLevelThree = hasLevelThree;
         this.onAssigneeChanged = onAssigneeChanged;
     }
 
@@ -108,7 +111,10 @@ final class ShardAssignment {
                 // One shard shows whether the worker has recovered, without interrupting its whole share.
                 tryBalancingMove(worker);
             }
-            case BACKING_OFF -> forEachShard(worker.shards.copyUnsettledIndexes(), shard -> assign(shard, null));
+            case BACKING_OFF ->
+                forEachShard(
+                        worker.shards.copyUnsettledIndexes(),
+                        hasLevelThree.getAsBoolean() ? this::unassignUntilReturn : shard -> assign(shard, null));
             case STUCK -> forEachShard(worker.shards.copyUnsettledIndexes(), this::unassignUntilReturn);
             case RESERVED -> {}
             case UNAVAILABLE -> forEachShard(worker.shards.copyIndexes(), this::unassignUntilReturn);
@@ -123,6 +129,11 @@ final class ShardAssignment {
                 shard,
                 Stream.concat(shard.formerWorkers.stream().limit(MAX_FORMER_WORKERS - 1), Stream.of(worker))
                         .toList());
+    }
+
+    void transferPins(Worker source, Worker target) {
+        forEachShard(source.pinnedShards.toIntArray(), shard -> setPinnedWorker(shard, target));
+        returnPinnedShards(target);
     }
 
     private void returnPinnedShards(Worker worker) {
@@ -174,7 +185,10 @@ final class ShardAssignment {
         return count;
     }
 
-    /** Moves one shard if that makes the spread more even. Each move lowers a bounded sum, so repeated calls end with false. */
+    /**
+     * Moves one shard if that makes the spread more even, or else makes room for an unassigned one. Each call lowers a bounded sum
+     * or the number of unassigned shards, so repeated calls end with false.
+     */
     boolean improveBalance() {
         for (int indexLimit : ranking.getAcceptedShardCounts()) {
             Worker receiver = ranking.findReceiver(indexLimit - 1, Worker.Availability.AVAILABLE);
@@ -184,7 +198,33 @@ final class ShardAssignment {
                 return true;
             }
         }
-        return false;
+        return hasLevelThree.getAsBoolean() && (tryMakeRoom(unassignedIndexes) || tryMakeRoom(unassignedFailedIndexes));
+    }
+
+    /**
+     * Assigns the first of {@code indexes}, which only full workers accept, through a chain of workers that each pass a shard to
+     * one that accepts fewer indexes. Moves nothing unless the chain is complete, because balancing would undo it.
+     */
+    private boolean tryMakeRoom(NavigableSet<Integer> indexes) {
+        if (indexes.isEmpty()) {
+            return false;
+        }
+        Shard shard = shards.get(indexes.first());
+        Worker worker = ranking.findLeastRestrictedReceiver();
+        List<Worker> chain = new ArrayList<>();
+        while (worker != null && !worker.accepts(shard)) {
+            chain.add(worker);
+            worker = ranking.findLessRestrictedDonor(worker, shard);
+        }
+        if (worker == null) {
+            return false;
+        }
+        chain.add(worker);
+        for (int index = 1; index < chain.size(); index++) {
+            moveOneShard(chain.get(index), chain.get(index - 1));
+        }
+        assign(shard, worker);
+        return true;
     }
 
     private boolean tryBalancingMove(Worker receiver) {

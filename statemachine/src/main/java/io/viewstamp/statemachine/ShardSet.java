@@ -36,6 +36,11 @@ abstract sealed class ShardSet permits LevelOneShardSet, ManagedShardSet {
     /** Returns true if the set holds nothing but the memory of former workers, and may be dropped. */
     abstract boolean isIdle();
 
+    /** Returns true if a join with another count, or a campaign for the name of a shard, drops the set. */
+    boolean isReplaceable() {
+        return isIdle();
+    }
+
     /** Returns false if clients are told that the set does not exist. */
     abstract boolean isVisible();
 

@@ -34,6 +34,7 @@ final class ShardSetCodec {
                 .setMaxShards(worker.capacity.maxShards())
                 .setAcceptedShardCount(worker.capacity.acceptedShardCount())
                 .setRejoinTimeoutMillis(worker.rejoinTimeoutMillis)
+                .setFormerIncarnation(worker.formerIncarnation)
                 .setDrained(worker.isDrained)
                 .setFailureCount(worker.failureCount)
                 .setPhase(worker.phase);
@@ -111,6 +112,7 @@ final class ShardSetCodec {
                 new Worker.Capacity(state.getWeight(), state.getMaxShards(), state.getAcceptedShardCount()),
                 shardSet.table.workerLoads);
         worker.rejoinTimeoutMillis = state.getRejoinTimeoutMillis();
+        worker.formerIncarnation = state.getFormerIncarnation();
         worker.isDrained = state.getDrained();
         worker.failureCount = state.getFailureCount();
         worker.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.workers.endPhase(worker));
@@ -127,8 +129,7 @@ final class ShardSetCodec {
             if (worker.member != null) {
                 throw new IllegalArgumentException("worker_id=" + worker.id + " has two members");
             }
-            worker.member = member;
-            member.worker = worker;
+            shardSet.workers.linkMember(worker, member);
         }
     }
 

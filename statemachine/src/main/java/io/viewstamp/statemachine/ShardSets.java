@@ -18,8 +18,12 @@ final class ShardSets {
     final Effects effects;
     final Elections elections;
     final ElectionBudget budget;
-    final LoggedTimers timers = new LoggedTimers();
+    final LoggedTimers timers = new LoggedTimers(this::needsTimerProgress);
     final WorkerLoads workerLoads = new WorkerLoads();
+    final Incarnations incarnations = new Incarnations();
+
+    /** Below feature level 3, entries must execute as in release 0.2.0, with its mistakes. */
+    boolean hasLevelThree;
 
     private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
 
@@ -94,10 +98,12 @@ final class ShardSets {
     /**
      * Returns the membership, or null below feature level 2.
      *
+     * @param maxIncarnation the join's number among the {@link Incarnations}
      * @param seed differs between namespaces, so that their sets prefer different workers
      */
     @Nullable
-    ShardMembershipInfo join(JoinShardSetRequest request, Session session, long opNumber, long seed) {
+    ShardMembershipInfo join(
+            JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
         Elections.checkCandidateTtl(session);
         ShardSet shardSet = shardSets.get(request.getShardSet());
         if (shardSet == null || !shardSet.acceptsShardCount(request)) {
@@ -109,7 +115,7 @@ final class ShardSets {
                             shardSet.elections.size(), request.getValue().size()));
             switch (shardSet) {
                 case LevelOneShardSet levelOneSet -> levelOneSet.addMember(session, request.getValue());
-                case ManagedShardSet managedSet -> managedSet.join(request, session, opNumber, seed);
+                case ManagedShardSet managedSet -> managedSet.join(request, session, opNumber, maxIncarnation, seed);
             }
             markDirty(shardSet);
         }
@@ -126,7 +132,7 @@ final class ShardSets {
     /** Creates the set for a join that is then certain to succeed. */
     private ShardSet replaceShardSet(@Nullable ShardSet former, JoinShardSetRequest request) {
         String name = request.getShardSet();
-        if (former != null && !former.isIdle()) {
+        if (former != null && !former.isReplaceable()) {
             throw new RequestException(
                     FailureCode.INVALID_ARGUMENT,
                     "shard_count=" + request.getShardCount() + " differs from the " + former.getShardCount()
@@ -189,10 +195,21 @@ final class ShardSets {
 
     /** Executes an operator's command, and returns the sessions that the caller must revoke. */
     List<Session> manage(ManageShardSetRequest request) {
-        ManagedShardSet shardSet = (ManagedShardSet) getShardSet(request.getShardSet());
+        // An unlisted set that refuses other counts must still accept a resize.
+        ManagedShardSet shardSet =
+                shardSets.get(request.getShardSet()) instanceof ManagedShardSet kept && !kept.isReplaceable()
+                        ? kept
+                        : (ManagedShardSet) getShardSet(request.getShardSet());
         List<Session> evictedSessions = new ShardSetOperations(shardSet).execute(request);
         markDirty(shardSet);
         return evictedSessions;
+    }
+
+    /** Only a reservation leaves shards unowned for longer if its timer starts again. */
+    private boolean needsTimerProgress() {
+        return hasLevelThree
+                && shardSets.values().stream()
+                        .anyMatch(shardSet -> ((ManagedShardSet) shardSet).workers.hasReservations());
     }
 
     void onGrantsResumed() {
@@ -224,10 +241,11 @@ final class ShardSets {
     /** Copies what may change, and returns the task that encodes the copy on any thread. */
     Consumer<SnapshotHeader.Builder> captureState() {
         long lastTimerId = timers.lastId;
+        long lastIncarnation = incarnations.lastNumber;
         List<Supplier<ShardSetState>> captured =
                 shardSets.values().stream().map(ShardSet::captureState).toList();
         return header -> {
-            header.setLastTimerId(lastTimerId);
+            header.setLastTimerId(lastTimerId).setLastIncarnation(lastIncarnation);
             captured.forEach(shardSet -> header.addShardSets(shardSet.get()));
         };
     }
@@ -235,6 +253,7 @@ final class ShardSets {
     /** Follows the restoration of the holds and, at feature level 2, {@link #enableManagedSets}. */
     void restoreState(SnapshotHeader header, SessionTable sessions) {
         timers.lastId = header.getLastTimerId();
+        incarnations.lastNumber = header.getLastIncarnation();
         for (ShardSetState state : header.getShardSetsList()) {
             addShardSet(state.getName(), state.getShardsCount()).restoreState(state, sessions);
         }

@@ -71,6 +71,9 @@ final class Worker {
     /** That of its present or last member. */
     ByteString value;
 
+    /** That of its last former member; 0 without an instance id, and below feature level 3. */
+    long formerIncarnation;
+
     long rejoinTimeoutMillis;
     boolean isDrained;
     int failureCount;
@@ -91,6 +94,10 @@ final class Worker {
 
     static ByteString toKey(String instanceId, ByteString value) {
         return instanceId.isEmpty() ? value : ByteString.copyFromUtf8(instanceId);
+    }
+
+    long getIncarnation() {
+        return member == null ? formerIncarnation : member.settings.getIncarnation();
     }
 
     int getLoad() {

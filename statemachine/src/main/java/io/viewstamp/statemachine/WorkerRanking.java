@@ -153,6 +153,40 @@ final class WorkerRanking {
                 worker -> -worker.getLoadInOtherSets());
     }
 
+    /** Returns an available worker that has room, and accepts the most indexes. */
+    @Nullable
+    Worker findLeastRestrictedReceiver() {
+        for (int indexLimit : ranges.descendingKeySet()) {
+            Worker receiver = findReceiver(indexLimit - 1, Worker.Availability.AVAILABLE);
+            if (receiver != null) {
+                return receiver;
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Returns an available worker that has a movable shard for {@code receiver}, and accepts more indexes than it: that of {@code shard} if
+     * possible, and otherwise the most.
+     */
+    @Nullable
+    Worker findLessRestrictedDonor(Worker receiver, Shard shard) {
+        if (ranges.higherKey(shard.index) == null) {
+            return null;
+        }
+        Worker best = receiver;
+        for (Worker donor : getRange(receiver.capacity.acceptedShardCount()).donors) {
+            if (donor.availability == Worker.Availability.AVAILABLE
+                    && donor.capacity.acceptedShardCount() > best.capacity.acceptedShardCount()) {
+                best = donor;
+                if (donor.accepts(shard)) {
+                    break;
+                }
+            }
+        }
+        return best.equals(receiver) ? null : best;
+    }
+
     private static @Nullable Worker breakTie(
             NavigableSet<Worker> ranked, Comparator<Worker> order, ToIntFunction<Worker> penalty) {
         Worker best = ranked.isEmpty() ? null : ranked.first();

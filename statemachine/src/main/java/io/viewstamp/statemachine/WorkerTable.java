@@ -7,7 +7,10 @@ import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.WorkerState;
 import io.viewstamp.timing.ExponentialBackoff;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,6 +27,12 @@ final class WorkerTable {
     private static final ExponentialBackoff BACKOFF_MILLIS = new ExponentialBackoff(1000, 64_000);
     private static final long FAILURE_COUNT_RETENTION_MILLIS = 5 * 60_000;
 
+    private record NameKey(ByteString name, long workerId) {
+        static final Comparator<NameKey> ORDER = Comparator.comparing(
+                        NameKey::name, ByteString.unsignedLexicographicalComparator())
+                .thenComparingLong(NameKey::workerId);
+    }
+
     private final ManagedShardSet shardSet;
     private final ShardSets table;
     private final TreeMap<Long, Worker> workers = new TreeMap<>();
@@ -31,6 +40,9 @@ final class WorkerTable {
 
     /** The absent workers without an instance id. */
     private final Map<ByteString, TreeSet<Worker>> absentWorkersByValue = new HashMap<>();
+
+    /** The workers with a member and without an instance id. */
+    private final TreeMap<NameKey, Worker> presentWorkersByName = new TreeMap<>(NameKey.ORDER);
 
     private final TreeMap<Long, Worker> rememberedWorkers = new TreeMap<>();
     private int reservedWorkerCount;
@@ -59,7 +71,53 @@ final class WorkerTable {
             return workersByInstanceId.get(instanceId);
         }
         TreeSet<Worker> absentWorkers = absentWorkersByValue.get(value);
-        return absentWorkers == null ? null : absentWorkers.first();
+        if (absentWorkers == null) {
+            return null;
+        }
+        // An earlier record of the name is usually that of a process which crashed before the last one joined.
+        return table.hasLevelThree
+                ? absentWorkers.stream()
+                        .max(Comparator.comparing(Worker::hasOperatorSettings).thenComparingLong(worker -> worker.id))
+                        .orElseThrow()
+                : absentWorkers.first();
+    }
+
+    /**
+     * A process without an instance id that restarts within its TTL gets a second record, because its former session may
+     * still run. Returns the present records with the name of {@code worker}; below feature level 3, none.
+     */
+    private Collection<Worker> getPresentDuplicates(Worker worker) {
+        return table.hasLevelThree && worker.instanceId.isEmpty()
+                ? presentWorkersByName
+                        .subMap(new NameKey(worker.key, 0), new NameKey(worker.key, Long.MAX_VALUE))
+                        .values()
+                : List.of();
+    }
+
+    /** Drains a joining worker if the members with its name are all drained. */
+    void inheritDrain(Worker worker) {
+        // A stream would first count the whole range.
+        Iterator<Worker> duplicates = getPresentDuplicates(worker).iterator();
+        boolean areAllDrained = duplicates.hasNext();
+        while (areAllDrained && duplicates.hasNext()) {
+            areAllDrained = duplicates.next().isDrained;
+        }
+        worker.isDrained |= areAllDrained;
+    }
+
+    /** If only one record with the name of {@code worker} has a member, gives it the pins of the others, and drops their drains. */
+    void mergeDuplicates(Worker worker) {
+        Iterator<Worker> duplicates = getPresentDuplicates(worker).iterator();
+        Worker present = duplicates.hasNext() ? duplicates.next() : null;
+        TreeSet<Worker> absentWorkers = absentWorkersByValue.get(worker.key);
+        if (present == null || duplicates.hasNext() || absentWorkers == null) {
+            return;
+        }
+        for (Worker absent :
+                absentWorkers.stream().filter(Worker::hasOperatorSettings).toList()) {
+            shardSet.assignment.transferPins(absent, present);
+            removeWorker(absent);
+        }
     }
 
     /** @param seed differs between namespaces */
@@ -129,8 +187,7 @@ final class WorkerTable {
     /** Makes {@code member} the one that is granted the worker's shards. It starts without the failures of others. */
     void attachMember(Worker worker, ShardMember member) {
         unlinkMember(worker);
-        worker.member = member;
-        member.worker = worker;
+        linkMember(worker, member);
         table.budget.addBytes(member.settings.getValue().size() - worker.value.size());
         worker.value = member.settings.getValue();
         clearFailures(worker);
@@ -144,9 +201,22 @@ final class WorkerTable {
         updateAvailability(worker);
     }
 
+    void linkMember(Worker worker, ShardMember member) {
+        worker.member = member;
+        member.worker = worker;
+        if (worker.instanceId.isEmpty()) {
+            presentWorkersByName.put(new NameKey(worker.key, worker.id), worker);
+        }
+    }
+
     private void unlinkMember(Worker worker) {
         ShardMember member = worker.member;
         if (member != null) {
+            if (worker.instanceId.isEmpty()) {
+                presentWorkersByName.remove(new NameKey(worker.key, worker.id));
+            } else if (table.hasLevelThree) {
+                worker.formerIncarnation = member.settings.getIncarnation();
+            }
             member.worker = null;
             worker.member = null;
             shardSet.handoffs.markOwnedShards(member);

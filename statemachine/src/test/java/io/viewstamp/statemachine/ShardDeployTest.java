@@ -161,9 +161,8 @@ class ShardDeployTest {
 
         // Both lose their sessions, and the predecessor returns first.
         successor.close();
-        TestFleet.Member returned = fleet.join(createRejoin(predecessor));
-        fleet.join(createRejoin(successor));
-        assertThat(returned.replacedMemberId).isPositive();
+        assertThat(fleet.getJoinFailure(createRejoin(predecessor)).getCode()).isEqualTo(FailureCode.ALREADY_EXISTS);
+        assertThat(fleet.join(createRejoin(successor)).getShards()).hasSize(12);
     }
 
     @Test
