@@ -171,6 +171,17 @@ require_class_archive() {
   exec 9>&-
 }
 
+# Sets restored_variables to the arguments of env(1) that undo this script's changes to the caller's variables,
+# which a COMMAND inherits. /proc has the environment with which the script was started.
+list_restored_variables() {
+  local _entry _name
+  restored_variables=(-u JAVA_HOME)
+  while IFS= read -r -d '' _entry; do
+    _name=${_entry%%=*}
+    [[ ! $_name =~ ^[A-Za-z][A-Za-z0-9_]*$ || ${!_name-} == "${_entry#*=}" ]] || restored_variables+=("$_entry")
+  done </proc/$$/environ
+}
+
 # exec_java PROFILE MODULE [JVM_OPTION...] MAIN_CLASS [ARGUMENT...]
 # PROFILE names a file of JVM options. Options in VIEWSTAMP_JAVA_OPTIONS override them.
 exec_java() {
@@ -180,10 +191,11 @@ exec_java() {
   # The locale determines how the JVM decodes arguments and file names, and the language of system errors.
   # ProcessLocale restores the caller's for a COMMAND.
   local locale_options=("-Dviewstamp.caller.LC_ALL=${LC_ALL:-}" "-Dviewstamp.caller.LANGUAGE=${LANGUAGE:-}")
-  export LC_ALL=C.UTF-8
-  unset LANGUAGE
   read -r -a user_options <<<"${VIEWSTAMP_JAVA_OPTIONS:-}"
-  exec "$JAVA_HOME/bin/java" "@$build_directory/common.options" "@$build_directory/$profile.options" \
+  list_restored_variables
+  unset LANGUAGE
+  exec env "${restored_variables[@]}" LC_ALL=C.UTF-8 \
+    "$JAVA_HOME/bin/java" "@$build_directory/common.options" "@$build_directory/$profile.options" \
     "${locale_options[@]}" "${user_options[@]}" -cp "$class_path" "$@"
 }
 

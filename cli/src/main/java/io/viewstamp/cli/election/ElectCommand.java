@@ -98,7 +98,8 @@ public final class ElectCommand extends ClientCommand {
             if (signalBeforeStart.isDone()) {
                 return signalBeforeStart.join().getExitCode();
             }
-            started = GuardedProcess.start(command, createEnvironment(leadership), getKillDeadlineNanos(leadership));
+            started = GuardedProcess.start(
+                    command, createEnvironment(leadership), () -> getKillDeadlineNanos(leadership));
             process = started;
         }
         OptionalInt exitCode = OptionalInt.empty();

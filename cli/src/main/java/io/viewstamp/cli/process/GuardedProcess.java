@@ -8,10 +8,13 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * A command whose process tree cannot outlive a deadline. A separate watchdog process enforces the deadline while
@@ -25,26 +28,35 @@ public final class GuardedProcess {
      * The command waits, in its own session and process group, until the watchdog is in place. $1 becomes its
      * RLIMIT_LOCKS, which Linux does not enforce: a marker that even a daemon inherits (journal/elect-watchdog.md).
      */
-    private static final String START_SCRIPT = "ulimit -S -x \"$1\" 2>/dev/null; shift; kill -STOP $$; exec -- \"$@\"";
+    private static final String START_SCRIPT =
+            "ulimit -S -x \"$1\" 2>/dev/null || :; shift; kill -STOP $$; exec -- \"$@\"";
 
     private static final long MIN_MARKER = 1L << 61;
     private static final long REAP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long POLL_INTERVAL_MILLIS = 5;
 
+    /** The {@link Reaper}, which has the command's streams and exit code. */
     private final Process process;
+
+    /** The leader of the command's session and process group, or the reaper if that exited without starting it. */
+    private final ProcessHandle sessionLeader;
+
     private final Watchdog watchdog;
     private long deadlineNanos;
     private long lastReapNanos = System.nanoTime();
 
-    private GuardedProcess(Process process, long marker, long deadlineNanos) throws IOException {
+    private GuardedProcess(Process process, ProcessHandle sessionLeader, long marker, long deadlineNanos)
+            throws IOException {
         this.process = process;
-        this.watchdog = new Watchdog(process.pid(), marker);
+        this.sessionLeader = sessionLeader;
+        this.watchdog = new Watchdog(sessionLeader.pid(), marker, process.pid());
         this.deadlineNanos = deadlineNanos;
         watchdog.setDeadline(deadlineNanos);
     }
 
-    /** Starts the command with this JVM's standard streams. deadlineNanos is a {@link System#nanoTime} value. */
-    public static GuardedProcess start(List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
+    /** Starts the command with this JVM's standard streams. deadlineNanos gives a {@link System#nanoTime} value. */
+    public static GuardedProcess start(
+            List<String> command, Map<String, String> addedEnvironment, LongSupplier deadlineNanos)
             throws InterruptedException {
         return start(command, addedEnvironment, deadlineNanos, Redirect.INHERIT);
     }
@@ -53,39 +65,50 @@ public final class GuardedProcess {
     public static GuardedProcess startWithPipes(
             List<String> command, Map<String, String> addedEnvironment, long deadlineNanos)
             throws InterruptedException {
-        return start(command, addedEnvironment, deadlineNanos, Redirect.PIPE);
+        return start(command, addedEnvironment, () -> deadlineNanos, Redirect.PIPE);
     }
 
     private static GuardedProcess start(
-            List<String> command, Map<String, String> addedEnvironment, long deadlineNanos, Redirect inputAndOutput)
+            List<String> command,
+            Map<String, String> addedEnvironment,
+            LongSupplier deadlineNanos,
+            Redirect inputAndOutput)
             throws InterruptedException {
-        if (!Libc.becomeSubreaper()) {
-            throw new IllegalStateException("prctl(PR_SET_CHILD_SUBREAPER) failed");
-        }
+        Libc.becomeSubreaper();
         long marker = new SecureRandom().nextLong(MIN_MARKER, 2 * MIN_MARKER);
-        ProcessBuilder builder = new ProcessBuilder(
-                        "setsid", "bash", "-c", START_SCRIPT, "viewstamp", Long.toString(marker))
-                .redirectInput(inputAndOutput)
-                .redirectOutput(inputAndOutput)
-                .redirectError(Redirect.INHERIT);
-        builder.command().addAll(command);
-        ProcessLocale.restoreCallerLocale(builder.environment());
-        builder.environment().putAll(addedEnvironment);
+        List<String> startCommand =
+                new ArrayList<>(List.of("setsid", "bash", "-c", START_SCRIPT, "viewstamp", Long.toString(marker)));
+        startCommand.addAll(command);
         Process process = null;
         try {
-            process = builder.start();
-            while (process.isAlive() && !isStopped(process)) {
-                Thread.sleep(1);
-            }
-            GuardedProcess guarded = new GuardedProcess(process, marker, deadlineNanos);
+            process = Reaper.createBuilder(startCommand, addedEnvironment)
+                    .redirectInput(inputAndOutput)
+                    .redirectOutput(inputAndOutput)
+                    .redirectError(Redirect.INHERIT)
+                    .start();
+            ProcessHandle sessionLeader = waitForStoppedChild(process);
+            GuardedProcess guarded = new GuardedProcess(process, sessionLeader, marker, deadlineNanos.getAsLong());
             guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.CONT);
             return guarded;
         } catch (IOException e) {
             if (process != null) {
+                process.descendants().forEach(ProcessHandle::destroyForcibly);
                 process.destroyForcibly();
             }
             throw new UncheckedIOException("cannot start " + command.getFirst(), e);
         }
+    }
+
+    /** Returns {@code reaper} itself if it exits first. */
+    private static ProcessHandle waitForStoppedChild(Process reaper) throws InterruptedException {
+        while (!reaper.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+            Optional<ProcessHandle> child =
+                    reaper.children().filter(GuardedProcess::isStopped).findAny();
+            if (child.isPresent()) {
+                return child.get();
+            }
+        }
+        return reaper.toHandle();
     }
 
     public OutputStream getInputPipe() {
@@ -96,9 +119,9 @@ public final class GuardedProcess {
         return process.getInputStream();
     }
 
-    /** Moves the deadline, unless it has already passed. */
+    /** Moves the deadline, and replaces a watchdog that was killed, unless the deadline has already passed. */
     public void setDeadline(long newDeadlineNanos) {
-        if (newDeadlineNanos != deadlineNanos && !hasDeadlinePassed()) {
+        if ((newDeadlineNanos != deadlineNanos || !watchdog.isAlive()) && !hasDeadlinePassed()) {
             deadlineNanos = newDeadlineNanos;
             watchdog.setDeadline(newDeadlineNanos);
         }
@@ -114,14 +137,14 @@ public final class GuardedProcess {
             lastReapNanos = System.nanoTime();
             reapOrphans();
         }
-        return process.waitFor(timeoutMillis, TimeUnit.MILLISECONDS) && !hasDeadlinePassed()
-                ? OptionalInt.of(process.exitValue())
-                : OptionalInt.empty();
+        process.waitFor(timeoutMillis, TimeUnit.MILLISECONDS);
+        OptionalInt exitCode = Reaper.findExitCode(process);
+        return hasDeadlinePassed() ? OptionalInt.empty() : exitCode;
     }
 
     public void signalGroup(Signal signal) {
-        if (process.isAlive()) {
-            signal.sendToGroup(process.pid());
+        if (sessionLeader.isAlive()) {
+            signal.sendToGroup(sessionLeader.pid());
         }
     }
 
@@ -130,9 +153,16 @@ public final class GuardedProcess {
         List<ProcessHandle> tree = listTree();
         tree.forEach(ProcessHandle::destroy);
         while (!tree.isEmpty()) {
-            if (hasDeadlinePassed() || System.nanoTime() - killDeadlineNanos >= 0) {
+            if (hasDeadlinePassed() || !watchdog.isAlive() || System.nanoTime() - killDeadlineNanos >= 0) {
                 signalGroup(Signal.KILL);
-                tree.forEach(ProcessHandle::destroyForcibly);
+                // The reaper ends last, so that the watchdog finds every process if this JVM dies now.
+                for (ProcessHandle member : tree) {
+                    if (member.pid() != process.pid()) {
+                        member.destroyForcibly();
+                    } else {
+                        Signal.CONT.sendToProcess(member.pid());
+                    }
+                }
             }
             Thread.sleep(POLL_INTERVAL_MILLIS);
             reapOrphans();
@@ -156,7 +186,12 @@ public final class GuardedProcess {
                 .forEach(orphan -> Libc.reapChild(orphan.pid()));
     }
 
-    private static boolean isStopped(Process process) throws IOException {
-        return Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("State:\tT");
+    private static boolean isStopped(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/status"))
+                    .contains("State:\tT");
+        } catch (IOException e) {
+            return false; // It has exited.
+        }
     }
 }

@@ -4,10 +4,12 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.List;
 
 /** Bindings of C library functions. */
 final class Libc {
@@ -20,6 +22,8 @@ final class Libc {
     private static final MethodHandle PRCTL =
             link("prctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG), Linker.Option.firstVariadicArg(1));
 
+    private static final MethodHandle EXECVP = link("execvp", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+
     private Libc() {}
 
     static boolean kill(int pid, int signalNumber) {
@@ -27,8 +31,23 @@ final class Libc {
     }
 
     /** Makes this process, instead of init, the new parent of its orphaned descendants. */
-    static boolean becomeSubreaper() {
-        return call(PRCTL, PR_SET_CHILD_SUBREAPER, 1L) == 0;
+    static void becomeSubreaper() {
+        if (call(PRCTL, PR_SET_CHILD_SUBREAPER, 1L) != 0) {
+            throw new IllegalStateException("prctl(PR_SET_CHILD_SUBREAPER) failed");
+        }
+    }
+
+    /** Replaces this JVM with {@code command}, and therefore never returns normally. */
+    static void replaceProcess(List<String> command) {
+        try (Arena arena = Arena.ofConfined()) {
+            // The last element stays NULL.
+            MemorySegment arguments = arena.allocate(ADDRESS, command.size() + 1L);
+            for (int index = 0; index < command.size(); index++) {
+                arguments.setAtIndex(ADDRESS, index, arena.allocateFrom(command.get(index)));
+            }
+            call(EXECVP, arguments.getAtIndex(ADDRESS, 0), arguments);
+        }
+        throw new IllegalStateException("execvp(" + command.getFirst() + ") failed");
     }
 
     /** Removes the child from the process table if it has exited. */

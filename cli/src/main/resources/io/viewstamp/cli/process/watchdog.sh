@@ -1,8 +1,10 @@
 # Kills a command's processes when standard input ends, or when the latest deadline on it passes.
 # A deadline is one line: a value of /proc/uptime in centiseconds, and a semicolon.
 #
-# Arguments: the command's session id, the soft RLIMIT_LOCKS that marks its processes, and the pid of the JVM.
-session_id=$1 marker=$2 jvm_pid=$3
+# Arguments: the command's session id, the soft RLIMIT_LOCKS that marks its processes, and the pids of the JVM and reaper.sh.
+# A service manager sends its stop signal to every process.
+trap '' HUP INT QUIT ABRT USR1 USR2 PIPE ALRM TERM TSTP
+session_id=$1 marker=$2 jvm_pid=$3 reaper_pid=$4
 stopped=()
 
 stop_children() {
@@ -45,12 +47,17 @@ while read -r uptime _ </proc/uptime; do
 done
 
 kill -STOP -- "-$session_id"
-# While the JVM exists, it is the parent of this script and of every orphan.
+stop_tree "$reaper_pid"
+# While the JVM exists, it is the parent of this script, and of every orphan if the reaper was killed.
 read -r _ _ _ parent_pid _ </proc/$$/stat
 ((parent_pid != jvm_pid)) || stop_children "$jvm_pid"
 previous_count=-1
 while ((${#stopped[@]} > previous_count)); do
   previous_count=${#stopped[@]}
+  # A process that exits during the scan passes its children to the reaper, and a fork can overlap SIGSTOP.
+  for pid in "${stopped[@]}"; do
+    stop_children "$pid"
+  done
   stop_matching limits "^Max file locks +$marker "
   stop_matching stat "\) . [0-9]+ [0-9]+ $session_id [^)]*$"
 done

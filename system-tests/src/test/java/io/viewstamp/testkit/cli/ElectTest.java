@@ -6,6 +6,7 @@ import io.viewstamp.cli.process.Signal;
 import io.viewstamp.client.Session;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,12 @@ class ElectTest {
             sleep 600 & child=$!
             setsid sleep 600 & echo $$ $child $! $orphan $daemon
             wait
+            """;
+
+    /** Prints the pid of a daemon that has left the session, lost its parent and reset its limits. */
+    private static final String UNMARKED_DAEMON = """
+            trap '' TERM
+            echo $(setsid bash -c 'ulimit -S -x hard; sleep 600 >/dev/null 2>&1 & echo $!')
             """;
 
     private static LocalCluster cluster;
@@ -158,6 +165,100 @@ class ElectTest {
         Signal.KILL.sendToProcess(elect.pid());
 
         assertEndedBeforeSuccessor("killed", pids);
+    }
+
+    @Test
+    void daemonThatResetsItsLimitsEndsWithAKilledLeader() throws Exception {
+        Process elect =
+                cli.startProcess("elect", "daemon", "--ttl", "3s", "--", "sh", "-c", UNMARKED_DAEMON + "sleep 600");
+        List<Long> pids = readPids(elect);
+
+        killBeforeWatchdogRuns(elect);
+
+        assertEndedBeforeSuccessor("daemon", pids);
+    }
+
+    @Test
+    void daemonOfAnEndedCommandEndsWithAKilledLeader() throws Exception {
+        Process elect = cli.startProcess("elect", "remaining", "--", "sh", "-c", UNMARKED_DAEMON + "echo $$; read _");
+        List<Long> pids = readPids(elect);
+        long commandPid = readPids(elect).getFirst();
+        elect.getOutputStream().close();
+        Polling.waitUntil("the end of the command", CommandRunner.TIMEOUT, () -> !isRunning(commandPid));
+
+        killBeforeWatchdogRuns(elect);
+
+        assertEndedBeforeSuccessor("remaining", pids);
+    }
+
+    @Test
+    void terminationSignalToAllProcessesLeavesTheTreeGuarded() throws Exception {
+        Process elect = startTree("terminated");
+        List<Long> pids = readPids(elect);
+
+        Stream.concat(elect.descendants(), Stream.of(elect.toHandle())).toList().forEach(ProcessHandle::destroy);
+
+        assertStillGuarded(elect, "terminated", pids);
+    }
+
+    @Test
+    void killedWatchdogIsReplaced() throws Exception {
+        Process elect = startTree("replaced");
+        List<Long> pids = readPids(elect);
+
+        Signal.KILL.sendToProcess(findWatchdogPid(elect));
+
+        assertStillGuarded(elect, "replaced", pids);
+    }
+
+    @Test
+    void shellOptionsOfTheCallerDoNotDisableTheWatchdog() throws Exception {
+        Process elect = cli.startThroughLauncher(
+                Map.of("TREE", PROCESS_TREE, "SHELLOPTS", "errexit:nounset"),
+                "elect settings --ttl 3s -- sh -c \"unset SHELLOPTS; $TREE\"");
+        List<Long> pids = readPids(elect);
+
+        Signal.KILL.sendToProcess(elect.pid());
+
+        assertEndedBeforeSuccessor("settings", pids);
+    }
+
+    @Test
+    void commandGetsTheEnvironmentOfTheCaller() throws Exception {
+        Map<String, String> variables = Map.of(
+                "JAVA_HOME", "/opt/jdk-17",
+                "root", "/srv/a b",
+                "JDK_VERSION", "17",
+                "JAVA_TOOL_OPTIONS", "-Dname=value",
+                "SHELLOPTS", "braceexpand:hashall:interactive-comments:pipefail");
+        Process elect = cli.startThroughLauncher(
+                variables, "elect environment -- printenv " + String.join(" ", variables.keySet()));
+
+        assertThat(elect.inputReader().lines()).containsExactlyElementsOf(variables.values());
+        assertThat(elect.waitFor()).isZero();
+    }
+
+    /** The leader, whose TTL is 3 s, must outlast several renewals, and its tree must end with it. */
+    private static void assertStillGuarded(Process elect, String election, List<Long> pids) throws Exception {
+        assertThat(elect.waitFor(Duration.ofSeconds(4))).as("elect has exited").isFalse();
+        assertThat(pids).allMatch(ElectTest::isRunning);
+        Signal.KILL.sendToProcess(elect.pid());
+        assertEndedBeforeSuccessor(election, pids);
+    }
+
+    private static void killBeforeWatchdogRuns(Process elect) throws InterruptedException {
+        long watchdogPid = findWatchdogPid(elect);
+        Signal.STOP.sendToProcess(watchdogPid);
+        elect.destroyForcibly().waitFor();
+        Signal.CONT.sendToProcess(watchdogPid);
+    }
+
+    private static long findWatchdogPid(Process elect) {
+        return elect.children()
+                .filter(child -> child.info().commandLine().orElse("").contains("viewstamp-watchdog"))
+                .findAny()
+                .orElseThrow()
+                .pid();
     }
 
     private Process startTree(String election) {
