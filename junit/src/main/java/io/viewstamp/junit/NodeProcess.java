@@ -54,6 +54,7 @@ final class NodeProcess implements AutoCloseable {
         }
         ProcessBuilder builder = new ProcessBuilder(
                         "bash",
+                        "-p", // Ignores SHELLOPTS and BASH_ENV.
                         "-c",
                         SUPERVISOR_SCRIPT,
                         "viewstamp-junit",

@@ -143,6 +143,18 @@ public final class ViewstampCluster
         if (getStore(context).remove(Scope.class) == null) {
             return;
         }
+        // A test may leave the interrupt flag set, which would fail each blocking call.
+        boolean wasInterrupted = Thread.interrupted();
+        try {
+            closeInnermostScope();
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void closeInnermostScope() {
         RunningCluster cluster = Objects.requireNonNull(running);
         Scope scope = scopes.pop();
         try {

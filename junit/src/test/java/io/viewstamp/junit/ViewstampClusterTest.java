@@ -49,6 +49,14 @@ class ViewstampClusterTest {
         assertThatThrownBy(session.whenEnded()::join).hasCauseInstanceOf(SessionEndedException.class);
     }
 
+    /** The extension's afterEach then runs on an interrupted thread, and must not fail the test. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SAME_THREAD)
+    void testMayEndWithItsInterruptFlagSet() {
+        assertThat(CLUSTER.createClient().getNamespace("default").get("absent")).isEmpty();
+        Thread.currentThread().interrupt();
+    }
+
     @Test
     void expiredSessionLosesItsKeysAndItsToken() {
         Namespace namespace = CLUSTER.createClient().getNamespace("default");
