@@ -15,13 +15,15 @@ import io.viewstamp.protocol.Write;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.replication.ReplicaStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -29,9 +31,8 @@ import java.util.function.BooleanSupplier;
 final class TestCluster implements AutoCloseable {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    /** Below the ephemeral range, so no outgoing connection takes the port of a stopped node. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(10_000 + (int) (ProcessHandle.current().pid() % 100) * 100);
+    /** Bound but not listening: the kernel gives their ports to no other socket, and a node can still bind them. */
+    private static final List<Socket> PORT_RESERVATIONS = new CopyOnWriteArrayList<>();
 
     final List<TestNode> nodes = new ArrayList<>();
     final long groupId;
@@ -66,13 +67,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     static int findFreePort() {
-        while (true) {
-            try (ServerSocket socket =
-                    new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (IOException inUse) {
-                assertThat(NEXT_PORT.get()).isLessThan(32_768);
-            }
+        try {
+            Socket reservation = new Socket();
+            PORT_RESERVATIONS.add(reservation);
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            return reservation.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
