@@ -47,7 +47,7 @@ public final class ShardWorker implements ShardListener {
         int shardCount = args.length > 3 ? Integer.parseInt(args[3]) : 6;
         Duration ttl = Duration.ofSeconds(args.length > 4 ? Long.parseLong(args[4]) : 10);
 
-        ViewstampClient client = connect(args[0]);
+        try (ViewstampClient client = connect(args[0])) {
         // Closing releases the shards, so that other workers get them without waiting for the TTL.
         Runtime.getRuntime().addShutdownHook(new Thread(client::close));
         ShardWorker worker = new ShardWorker(client.getNamespace("default"), args[1], setName);
@@ -60,6 +60,8 @@ public final class ShardWorker implements ShardListener {
             }
         }
     }
+
+}
 
     /** Uses TLS if the variables of the viewstamp command are set. */
     private static ViewstampClient connect(String endpoints) throws IOException {
