@@ -3,7 +3,8 @@ groups:
   - name: viewstamp
     rules:
       - alert: ViewstampGroupNotServing
-        expr: max(viewstamp_groups_not_serving) > 0 or min(viewstamp_groups_without_majority) > 0
+        # The gauges are absent if no node runs.
+        expr: max(viewstamp_groups_not_serving) > 0 or min(viewstamp_groups_without_majority) > 0 or absent(viewstamp_groups_not_serving)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -15,23 +16,33 @@ groups:
           summary: The disk of {{ $labels.instance }} is full or failing. The node reopens once it is writable.
       - alert: ViewstampShardsUnowned
         # A rolling deploy with a rejoin timeout always has some reserved shards.
-        expr: viewstamp_shards_unowned - viewstamp_shards_reserved > 0
+        # The sum keeps the timer running when a primary moves, and the second term when the scrapes then miss it.
+        expr: >-
+          sum(viewstamp_shards_unowned - viewstamp_shards_reserved) > 0
+          or (max_over_time(sum(viewstamp_shards_unowned - viewstamp_shards_reserved)[70s:10s]) > 0
+          and on() (changes(viewstamp_view_changes_total[150s]) > 0 or changes(up{job="viewstamp"}[150s]) > 0))
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: A namespace whose primary is on {{ $labels.instance }} has shards without an owner. "viewstamp shards list" names the set.
+          summary: A namespace has shards without an owner. viewstamp_shards_unowned shows its primary, and "viewstamp shards list" names the set.
       - alert: ViewstampShardsStuck
-        expr: viewstamp_shards_stuck + viewstamp_shard_members_stuck > 0
+        expr: sum(viewstamp_shards_stuck + viewstamp_shard_members_stuck) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: A worker in a namespace whose primary is on {{ $labels.instance }} does not release a shard. Restart or evict it.
+          summary: A worker does not release a shard. Restart or evict it. viewstamp_shards_stuck shows the primary of its namespace.
       - alert: ViewstampNodeDown
         expr: up{job="viewstamp"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: ViewstampNodeRestarting
+        # Each start restarts the timers of ViewstampNodeDown and ViewstampNodeNotReady.
+        expr: changes(process_start_time_seconds{job="viewstamp"}[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its log has the cause."
       - alert: ViewstampGroupDegraded
         expr: min(viewstamp_groups_degraded) > 0
         for: 5m
@@ -64,11 +75,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests because it is overloaded."
       - alert: ViewstampQuotaAlmostFull
-        expr: viewstamp_max_quota_usage_ratio > 0.8
+        expr: max(max_over_time(viewstamp_max_quota_usage_ratio[150s])) > 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A namespace whose primary is on {{ $labels.instance }} has used over 80% of its quota.
+          summary: A namespace has used over 80% of its quota. The status page names it.
       - alert: ViewstampBudgetAlmostExhausted
         expr: viewstamp_resource_used{resource=~"memory_bytes|disk_bytes|connections"} > 0.8 * viewstamp_resource_limit
         for: 5m

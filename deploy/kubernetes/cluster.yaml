@@ -18,8 +18,6 @@ metadata:
   name: viewstamp
 spec:
   selector: {app.kubernetes.io/name: viewstamp}
-  # One unavailable namespace makes its members unready, although they still serve all others.
-  publishNotReadyAddresses: true
   ports:
     - {name: native, port: 7401}
     - {name: https, port: 7501}
@@ -41,9 +39,10 @@ metadata:
 spec:
   replicas: 5
   serviceName: viewstamp-peers
-  # No pod becomes ready alone. Updates still replace one pod at a time.
+  # No pod becomes ready alone.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # With that policy, a RollingUpdate deletes pods while others are not ready. Run update.sh after a change.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app.kubernetes.io/name: viewstamp}
   template:
@@ -113,7 +112,7 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: https, path: /ready}
+            httpGet: {scheme: HTTPS, port: https, path: /ready/node}
             periodSeconds: 5
             timeoutSeconds: 5
             failureThreshold: 2

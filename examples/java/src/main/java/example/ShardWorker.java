@@ -48,20 +48,19 @@ public final class ShardWorker implements ShardListener {
         Duration ttl = Duration.ofSeconds(args.length > 4 ? Long.parseLong(args[4]) : 10);
 
         try (ViewstampClient client = connect(args[0])) {
-        // Closing releases the shards, so that other workers get them without waiting for the TTL.
-        Runtime.getRuntime().addShutdownHook(new Thread(client::close));
-        ShardWorker worker = new ShardWorker(client.getNamespace("default"), args[1], setName);
-        while (!worker.isReplaced) {
-            try {
-                worker.runSession(shardCount, ttl);
-            } catch (UnavailableException | OutcomeUnknownException | SessionEndedException e) {
-                System.err.println("opening a new session after " + e);
-                Thread.sleep(STEP_INTERVAL_MILLIS);
+            // Closing releases the shards, so that other workers get them without waiting for the TTL.
+            Runtime.getRuntime().addShutdownHook(new Thread(client::close));
+            ShardWorker worker = new ShardWorker(client.getNamespace("default"), args[1], setName);
+            while (!worker.isReplaced) {
+                try {
+                    worker.runSession(shardCount, ttl);
+                } catch (UnavailableException | OutcomeUnknownException | SessionEndedException e) {
+                    System.err.println("opening a new session after " + e);
+                    Thread.sleep(STEP_INTERVAL_MILLIS);
+                }
             }
         }
     }
-
-}
 
     /** Uses TLS if the variables of the viewstamp command are set. */
     private static ViewstampClient connect(String endpoints) throws IOException {

@@ -9,14 +9,16 @@ import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.ShardSetInfo;
+import java.text.BreakIterator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One namespace: its members, its elections, and the owners of one of its shard sets. */
 final class NamespacePage {
-    private static final int MAX_OWNER_BYTES = 120;
+    private static final int MAX_OWNER_LENGTH = 120;
 
     private NamespacePage() {}
 
@@ -123,7 +125,9 @@ final class NamespacePage {
                 Html.formatShardSetLink(namespace, name),
                 name));
         html.append("</div>");
-        if (!contents.shardSet().isEmpty()) {
+        if (contents.owners() == null) {
+            html.append("<p>There is no shard set \"{}\".</p>", contents.shardSet());
+        } else if (!contents.shardSet().isEmpty()) {
             appendOwners(html, contents.shardSet(), contents.owners());
         }
     }
@@ -144,7 +148,11 @@ final class NamespacePage {
                 html.append(
                         "<tr class='warning'><td class='number'>{}<td><td>{}<td>",
                         index,
-                        shard.getState() == ShardSetInfo.Shard.State.RESERVED ? "reserved" : "unowned");
+                        switch (shard.getState()) {
+                            case RESERVED -> "reserved";
+                            case WAITING -> "waiting";
+                            default -> "unowned";
+                        });
             } else {
                 boolean isStuck = shard.getState() == ShardSetInfo.Shard.State.STUCK;
                 html.append(
@@ -160,8 +168,12 @@ final class NamespacePage {
     }
 
     private static String formatOwner(ByteString value) {
-        return value.size() <= MAX_OWNER_BYTES
-                ? value.toStringUtf8()
-                : value.substring(0, MAX_OWNER_BYTES).toStringUtf8() + "…";
+        String text = value.toStringUtf8();
+        if (text.length() <= MAX_OWNER_LENGTH) {
+            return text;
+        }
+        BreakIterator characters = BreakIterator.getCharacterInstance(Locale.ROOT);
+        characters.setText(text);
+        return text.substring(0, characters.preceding(MAX_OWNER_LENGTH + 1)) + "…";
     }
 }

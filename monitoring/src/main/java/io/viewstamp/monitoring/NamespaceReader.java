@@ -4,6 +4,7 @@ import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.ListElectionsRequest;
 import io.viewstamp.protocol.ListElectionsResponse;
@@ -27,12 +28,13 @@ final class NamespaceReader {
 
     sealed interface Result {}
 
-    /** {@code shardSet} is empty if the namespace has none, and {@code elections} is null below feature level 2. */
+    /** {@code shardSet} is empty if the namespace has none, {@code owners} is null if that set does not exist, and {@code elections} is null below feature level 2. */
     record Contents(
             NamespaceInfo info,
             String shardSet,
-            ShardSetInfo owners,
-            @Nullable ListElectionsResponse elections) implements Result {}
+            @Nullable ShardSetInfo owners,
+            @Nullable ListElectionsResponse elections)
+            implements Result {}
 
     record Unavailable(String reason) implements Result {}
 
@@ -56,7 +58,7 @@ final class NamespaceReader {
             return new Contents(
                     info,
                     shardSet,
-                    shardSet.isEmpty() ? ShardSetInfo.getDefaultInstance() : namespace.getShardSet(shardSet),
+                    shardSet.isEmpty() ? ShardSetInfo.getDefaultInstance() : findShardSet(namespace, shardSet),
                     info.getFeatureLevel() > FeatureLevel.INITIAL ? listElections(namespace, afterElection) : null);
         } catch (ViewstampException e) {
             return new Unavailable(String.valueOf(e.getMessage()));
@@ -65,6 +67,17 @@ final class NamespaceReader {
                     String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
         } finally {
             clientPermits.release();
+        }
+    }
+
+    private static @Nullable ShardSetInfo findShardSet(Namespace namespace, String shardSet) {
+        try {
+            return namespace.getShardSet(shardSet);
+        } catch (ViewstampException e) {
+            if (e.getCode() == FailureCode.NOT_FOUND) {
+                return null;
+            }
+            throw e;
         }
     }
 

@@ -5,6 +5,7 @@ import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.NodeStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,13 +27,18 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
 
     /** Returns the unreachable members that have not been removed. */
     Set<String> getAbsentNodes() {
-        Set<String> nodes = groups.stream()
+        Set<String> nodes = getUnreachableNodes();
+        listNodes("removed").forEach(nodes::remove);
+        return nodes;
+    }
+
+    /** Includes removed nodes, which still vote in the groups that have not replaced them. */
+    private Set<String> getUnreachableNodes() {
+        return groups.stream()
                 .flatMap(group -> group.getMembersList().stream())
                 .filter(member -> member.getStatus().equals("unreachable"))
                 .map(MemberStatus::getNode)
                 .collect(Collectors.toCollection(TreeSet::new));
-        listNodes("removed").forEach(nodes::remove);
-        return nodes;
     }
 
     /** Returns at most one problem. */
@@ -41,22 +47,25 @@ record Outage(ClusterStatus status, List<NamespaceStatus> groups) {
             return List.of();
         }
         List<String> sentences = new ArrayList<>();
+        // Groups whose causes differ only in the details after the colon share one sentence.
+        Set<String> causes = new HashSet<>();
         groups.stream()
                 .filter(group -> group.getRemedy().isEmpty() || needsOperator(group))
+                .filter(group -> causes.add(group.getWaitingFor().split(":", 2)[0]))
                 .map(group -> "Waiting for " + group.getWaitingFor() + ".")
-                .distinct()
                 .limit(3)
                 .forEach(sentences::add);
         Outage waiting = new Outage(
                 status, groups.stream().filter(group -> !needsOperator(group)).toList());
         Set<String> absentNodes = getAbsentNodes();
+        absentNodes.addAll(waiting.getUnreachableNodes());
         if (!absentNodes.isEmpty()) {
             sentences.add("Restart or reconnect " + Problem.formatNames(List.copyOf(absentNodes)) + ".");
         }
         List<NamespaceStatus> remedied = listRemediedGroups();
         if (!remedied.isEmpty()) {
             int missingCount = countMissingNodes(remedied);
-            sentences.add((waiting.getAbsentNodes().isEmpty()
+            sentences.add((waiting.getUnreachableNodes().isEmpty()
                             ? "To continue, "
                             : "Only if that data is permanently lost, and not merely cut off, ")
                     + (missingCount > 0 ? "start " + Html.formatCount(missingCount, "new node") + " and then " : "")

@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.NamespaceStatus;
+import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.api.NodeHealth;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.function.UnaryOperator;
 final class Router {
     private static final String LIVE_PATH = "/live";
     private static final String READY_PATH = "/ready";
+    private static final String NODE_READY_PATH = "/ready/node";
 
     private final MonitoringOptions options;
     private final NodeQueries queries;
@@ -33,7 +35,7 @@ final class Router {
 
     /** Returns true for a request that needs no credential, because its reply is only a status code. */
     static boolean isProbe(QueryStringDecoder target) {
-        return target.rawPath().equals(LIVE_PATH) || target.rawPath().equals(READY_PATH);
+        return List.of(LIVE_PATH, READY_PATH, NODE_READY_PATH).contains(target.rawPath());
     }
 
     Reply createReply(QueryStringDecoder target) {
@@ -42,6 +44,11 @@ final class Router {
             case READY_PATH -> {
                 NodeHealth health = queries.findHealth();
                 yield Reply.ofStatus(health != null && health.isReady() ? OK : SERVICE_UNAVAILABLE);
+            }
+            case NODE_READY_PATH -> {
+                NodeHealth health = queries.findHealth();
+                yield Reply.ofStatus(
+                        health != null && isNodeReady(health, listReplicaStatuses(health)) ? OK : SERVICE_UNAVAILABLE);
             }
             case "/metrics" -> metrics.createReply(queries.findHealth());
             case "/" -> createPage(target, this::createClusterPage);
@@ -58,6 +65,27 @@ final class Router {
                                 "Not found", "There is no page at this path.", "./" + "../".repeat(depth)));
             }
         };
+    }
+
+    private static List<ReplicaStatus> listReplicaStatuses(NodeHealth health) {
+        return health.replicas().stream()
+                .map(replica -> replica.report().status())
+                .toList();
+    }
+
+    /** Each group without a serving primary causes one readiness problem, which is not that of a connected node. */
+    static boolean isNodeReady(NodeHealth health, List<ReplicaStatus> replicaStatuses) {
+        long reachableCount = health.nodeStates().stream()
+                .filter(List.of("alive", "draining")::contains)
+                .count();
+        long unreachableCount = health.nodeStates().stream()
+                .filter(List.of("suspect", "dead")::contains)
+                .count();
+        return health.isReady()
+                || (health.readinessProblems().size() == health.notServingGroupCount()
+                        && health.notServingGroupCount() < replicaStatuses.size()
+                        && !replicaStatuses.contains(ReplicaStatus.RECOVERING)
+                        && reachableCount > unreachableCount);
     }
 
     /** {@code page} receives the look-up of a query parameter, which is empty if absent. */

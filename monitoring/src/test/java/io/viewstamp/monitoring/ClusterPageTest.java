@@ -2,6 +2,7 @@ package io.viewstamp.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceInfo;
@@ -123,6 +124,41 @@ class ClusterPageTest {
     }
 
     @Test
+    void removedMembersAreRestartedBeforeAForcedRecovery() {
+        ClusterStatus.Builder status = createCluster("alive", "removed", "removed", "alive", "alive")
+                .addNamespaces(createMinorityGroup("orders", "n2", "n3"));
+
+        assertThat(renderPage(status, ""))
+                .containsSubsequence(
+                        "Restart or reconnect n2, n3", "Only if that data is permanently lost", "force-recover orders");
+    }
+
+    @Test
+    void outageStatesEachCauseOnce() {
+        String cause = "an operator: %s have lost their state";
+        ClusterStatus.Builder status = createCluster("alive", "dead", "dead", "dead", "alive")
+                .addNamespaces(createMinorityGroup("orders", "n2", "n3").setWaitingFor(cause.replace("%s", "n2, n3")))
+                .addNamespaces(createMinorityGroup("loads", "n3", "n2").setWaitingFor(cause.replace("%s", "n3, n2")));
+
+        assertThat(Problem.listProblems(status.build()).getFirst().explanation())
+                .containsOnlyOnce("have lost their state");
+    }
+
+    @Test
+    void waitingShardIsNamedAndALongOwnerEndsAtACharacter() {
+        ShardSetInfo.Builder owners = ShardSetInfo.newBuilder();
+        owners.addMembersBuilder().setSessionId(1).setValue(ByteString.copyFromUtf8("a" + "🚚".repeat(200)));
+        owners.addShardsBuilder().setSessionId(1).setToken(1);
+        owners.addShardsBuilder().setState(ShardSetInfo.Shard.State.WAITING);
+
+        assertThat(NamespacePage.renderPage(
+                        createCluster("alive").build(),
+                        createGroup("orders", "n1", "normal").build(),
+                        new NamespaceReader.Contents(NamespaceInfo.getDefaultInstance(), "set", owners.build(), null)))
+                .contains("<td>waiting<", "🚚…");
+    }
+
+    @Test
     void deletionIsNoOutage() {
         ClusterStatus.Builder status = createCluster("alive")
                 .addNamespaces(
@@ -156,6 +192,7 @@ class ClusterPageTest {
     @Test
     void stalePageLinksToOtherNodes() {
         assertThat(renderPage(createCluster("alive", "alive"), ""))
+                .contains(".stale { position: sticky; top: 0;")
                 .containsSubsequence("Data of", "class='stale'", "href='//n2:7501/'", "<h2>Nodes");
     }
 

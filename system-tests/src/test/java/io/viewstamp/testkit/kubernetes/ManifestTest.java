@@ -87,6 +87,21 @@ class ManifestTest {
         assertThat(runCommand("get key -n orders --timeout=60s")).isEqualTo("crashed");
     }
 
+    @Test
+    void updatesUseEvictionsAndTheClientServiceRoutesOnlyToReadyPods() throws IOException {
+        createPods();
+        assertThat(readResource("cluster.yaml", "StatefulSet")
+                        .at("/spec/updateStrategy/type")
+                        .asText())
+                .isEqualTo("OnDelete");
+        // The first service is the headless one.
+        assertThat(readResource("cluster.yaml", "Service")
+                        .at("/spec/publishNotReadyAddresses")
+                        .asBoolean())
+                .isTrue();
+        assertThat(Path.of("../deploy/kubernetes/cluster.yaml")).content().containsOnlyOnce("publishNotReadyAddresses");
+    }
+
     private static JsonNode readResource(String fileName, String kind) throws IOException {
         try (MappingIterator<JsonNode> documents = new YAMLMapper()
                 .readerFor(JsonNode.class)

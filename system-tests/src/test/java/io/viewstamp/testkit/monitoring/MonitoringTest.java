@@ -168,6 +168,7 @@ class MonitoringTest {
                     .doesNotContain("<script", "<img", "\u001b");
             assertThat(getPath(node, "/namespace?name=default&set=%3Cimg%3E").body())
                     .contains("&#60;img&#62;")
+                    .contains("<h2>Elections</h2>", "<h2>Shard sets</h2>")
                     .doesNotContain("<img");
             HttpCaller.Reply absent = getPath(node, "/namespace?name=%3Cimg%3E");
             assertThat(absent.status()).isEqualTo(404);
