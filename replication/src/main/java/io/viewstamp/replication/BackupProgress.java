@@ -6,6 +6,7 @@ import io.viewstamp.replication.Message.GetCommitNumber;
 import io.viewstamp.replication.Message.Prepare;
 import io.viewstamp.replication.Message.PrepareOk;
 import io.viewstamp.replication.Message.StartView;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ final class BackupProgress {
     private static final int MAX_PREPARE_BYTES = 256 * 1024;
     private static final int MAX_UNACKNOWLEDGED_BYTES = 4 * 1024 * 1024;
     private static final long NOT_WAITING = -1;
+    private static final ExponentialBackoff JOIN_TIMEOUT_MILLIS = new ExponentialBackoff(
+            Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS, 4 * Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS);
 
     final String node;
 
@@ -79,7 +82,7 @@ final class BackupProgress {
             return false;
         }
         long timeoutMillis = context.host.isReachable(node)
-                ? Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS
+                ? JOIN_TIMEOUT_MILLIS.getDelay(joined ? 0 : context.transitions.getFailedViewCount())
                 : Timeouts.UNREACHABLE_BACKUP_RESPONSE_TIMEOUT_MILLIS;
         return waitingSinceMillis == NOT_WAITING || context.clock.getMillisSince(waitingSinceMillis) < timeoutMillis;
     }
@@ -88,7 +91,7 @@ final class BackupProgress {
         return joined
                 && isResponsive()
                 && context.health.isEligible(node)
-                && state.log.getBytesAfter(durableOpNumber) <= MAX_UNACKNOWLEDGED_BYTES;
+                && state.getCommittedBytesAfter(durableOpNumber) <= MAX_UNACKNOWLEDGED_BYTES;
     }
 
     void onPrepareOk(PrepareOk ok) {

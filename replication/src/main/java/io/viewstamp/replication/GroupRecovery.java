@@ -2,6 +2,7 @@ package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.DoGroupRecovery;
 import io.viewstamp.replication.Message.StartGroupRecovery;
+import io.viewstamp.timing.ExponentialBackoff;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,17 +14,20 @@ import org.jspecify.annotations.Nullable;
  * logs holds it. Every member stores all current incarnations before it answers, which voids every earlier vote.
  */
 final class GroupRecovery {
+    private static final ExponentialBackoff TIMEOUT_MILLIS =
+            new ExponentialBackoff(Timeouts.GROUP_RECOVERY_MILLIS, 8 * Timeouts.GROUP_RECOVERY_MILLIS);
+
     private final ReplicaContext context;
     private final List<String> participants;
     private final StartGroupRecovery proposal;
     private final Votes votes;
     private final Set<String> lostMembers = new HashSet<>();
-    private final long startMillis;
+    private final long deadlineMillis;
     private @Nullable EpochStartTransfer epochStartTransfer;
     private @Nullable StateTransfer transfer;
 
     /** Promises and proposes a view. Members that are not {@code participants} have been declared lost. */
-    GroupRecovery(ReplicaContext context, List<String> participants, long highestView) {
+    GroupRecovery(ReplicaContext context, List<String> participants, long highestView, int failedRoundCount) {
         this.context = context;
         this.participants = participants;
         Metadata metadata = context.metadata;
@@ -37,7 +41,7 @@ final class GroupRecovery {
                 MemberHealth.findNextView(metadata.configuration, highestView, context.self::equals));
         proposal = new StartGroupRecovery(context.host.getRandom().nextLong(), context.copyIncarnations());
         votes = new Votes(context);
-        startMillis = context.clock.getMillis();
+        deadlineMillis = context.clock.getMillis() + TIMEOUT_MILLIS.getDelay(failedRoundCount);
         context.host.onEvent(ProtocolEvent.GROUP_RECOVERY_PROPOSED);
     }
 
@@ -70,7 +74,7 @@ final class GroupRecovery {
             epochStartTransfer.tick();
             return true;
         }
-        return context.clock.getMillisSince(startMillis) < Timeouts.GROUP_RECOVERY_MILLIS;
+        return context.clock.getMillis() < deadlineMillis;
     }
 
     /** Returns the transfer of the greatest log, once every participant has answered. */

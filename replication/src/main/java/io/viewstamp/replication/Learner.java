@@ -58,7 +58,11 @@ final class Learner implements Role {
                 // A forced recovery needs the view to tell which logs contain this replica's entries.
                 context.transitions.promiseView(envelope.view());
             }
+            long previousCommitNumber = context.state.getCommitNumber();
             transfer.onMessage(sender, envelope.message());
+            if (!transfer.isComplete() && context.state.getCommitNumber() > previousCommitNumber) {
+                reportProgress();
+            }
             finishTransferIfComplete(transfer);
         }
     }

@@ -71,6 +71,9 @@ final class MessageDispatcher {
         }
         if (message instanceof TransferProbe probe) {
             stateSource.onProbe(sender, probe);
+            if (transitions.getRole() instanceof Primary primary && envelope.view() == metadata.view) {
+                primary.onMessage(sender, envelope);
+            }
             return;
         }
         if (message instanceof GetCheckpointChunk request) {
@@ -158,7 +161,8 @@ final class MessageDispatcher {
             return;
         }
         String member = context.getMembers().get(index);
-        if (!LossDeclarations.isExclusion(metadata.incarnations[index], incarnation)) {
+        boolean excluded = LossDeclarations.isExclusion(metadata.incarnations[index], incarnation);
+        if (!excluded) {
             context.lossDeclarations.onMemberReturned(member);
         }
         metadata.incarnations[index] = incarnation;
@@ -170,7 +174,9 @@ final class MessageDispatcher {
         // An incarnation is durable before anyone hears of it, so this disk is old, or another process took over.
         metadata.stateLost = true;
         if (context.incarnationChosen) {
-            superseded |= metadata.mode == Mode.MEMBER;
+            // An incarnation from before this start shows an obsolete disk, not a second process.
+            boolean obsoleteDisk = !context.incarnationConfirmed && !excluded && !context.host.isDiskTrusted();
+            superseded |= metadata.mode == Mode.MEMBER && !obsoleteDisk;
             context.host.onEvent(ProtocolEvent.INCARNATION_SUPERSEDED);
             transitions.startRecovery();
         }
@@ -216,7 +222,9 @@ final class MessageDispatcher {
         Role role = transitions.getRole();
         RecoveryPhase phase = role instanceof Recovering recovering ? recovering.getPhase() : RecoveryPhase.RECOVERED;
         context.send(sender, new RecoveryPollResponse(poll.nonce(), phase, hasLostState(), context.copyIncarnations()));
-        context.health.markRecovering(sender);
+        if (!Resuming.isResumptionPoll(poll)) {
+            context.health.markRecovering(sender);
+        }
     }
 
     private boolean hasLostState() {

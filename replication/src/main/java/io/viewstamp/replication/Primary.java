@@ -9,6 +9,7 @@ import io.viewstamp.replication.Message.LearnerProgress;
 import io.viewstamp.replication.Message.LearnerTarget;
 import io.viewstamp.replication.Message.PingPrimary;
 import io.viewstamp.replication.Message.PrepareOk;
+import io.viewstamp.replication.Message.TransferProbe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -79,7 +80,13 @@ final class Primary implements Role {
     }
 
     boolean isAcceptingCommands() {
-        return canAppend() && appendWindow.isOpen(getUncommittedBytes());
+        return canAppend() && appendWindow.isOpen(getUncommittedBytes()) && !isWaitingForLearner();
+    }
+
+    private boolean isWaitingForLearner() {
+        return reconfiguration != null
+                && reconfiguration.hasLaggingLearner()
+                && reconfiguration.areMembersReady(getCaughtUpBackups());
     }
 
     private long getUncommittedBytes() {
@@ -118,7 +125,7 @@ final class Primary implements Role {
             }
             case GetCommitNumber request -> backup.onReadRound(request);
             case PingPrimary _ -> backup.sendProbe();
-            case GetState _, GetCheckpointChunk _ -> backup.markResponsive();
+            case GetState _, GetCheckpointChunk _, TransferProbe _ -> backup.markResponsive();
             default -> {}
         }
     }
@@ -279,15 +286,21 @@ final class Primary implements Role {
      */
     private void proposeIfReady(ReconfigurationRequest request) {
         List<String> caughtUpBackups = getCaughtUpBackups();
-        if (epochEnding || !request.isReady(caughtUpBackups)) {
+        if (epochEnding || !request.areMembersReady(caughtUpBackups)) {
             request.barrierOpNumber = 0;
             return;
         }
         if (request.barrierOpNumber == 0) {
-            state.append(LogEntries.createNoOp());
-            request.barrierOpNumber = state.getOpNumber();
+            if (!request.areLearnersCaughtUp()) {
+                return;
+            }
+            request.appendBarrier();
         }
-        if (isBarrierSynced(request)) {
+        if (!isBarrierSynced(request)) {
+            return;
+        }
+        request.barrierOpNumber = 0;
+        if (request.areLearnersResponsive()) {
             epochEnding = true;
             state.append(LogEntries.createReconfiguration(request.buildConfiguration(caughtUpBackups)));
             context.host.onEvent(ProtocolEvent.RECONFIGURATION_PROPOSED);

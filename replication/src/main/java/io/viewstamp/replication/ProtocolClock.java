@@ -18,6 +18,11 @@ final class ProtocolClock {
         lastNanoTime = nanoTime;
     }
 
+    /** Lets the time until {@code nanoTime} pass without counting it. */
+    void skipTo(long nanoTime) {
+        lastNanoTime = nanoTime;
+    }
+
     long getMillis() {
         return TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
     }

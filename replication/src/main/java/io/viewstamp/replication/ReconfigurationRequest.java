@@ -10,14 +10,11 @@ import java.util.Objects;
 
 /** A requested member list that waits on the primary until its learners have caught up (section 7.5). */
 final class ReconfigurationRequest {
-    private static final int MAX_LEARNER_LAG_BYTES = 1024 * 1024;
-
-    private record LearnerPosition(long incarnation, long commitNumber, long receivedMillis) {}
-
     private final ReplicaContext context;
     private final List<String> members;
-    private final Map<String, LearnerPosition> learners = new HashMap<>();
+    private final Map<String, LearnerLag> learners = new HashMap<>();
     private long renewedMillis;
+    private long barrierMillis;
 
     /** The no-op that the remaining members must sync first; 0 while the request is not ready. */
     long barrierOpNumber;
@@ -54,17 +51,21 @@ final class ReconfigurationRequest {
     }
 
     void onLearnerProgress(String node, long incarnation, long commitNumber) {
-        learners.put(node, new LearnerPosition(incarnation, commitNumber, context.clock.getMillis()));
+        LearnerLag learner = learners.get(node);
+        if (learner == null || learner.incarnation != incarnation) {
+            learner = new LearnerLag(context, incarnation);
+            learners.put(node, learner);
+        }
+        learner.onReport(commitNumber);
     }
 
     /**
-     * Returns true if every learner and a quorum of both configurations are caught up. A change that removes a
+     * Returns true if a quorum of both configurations is caught up, once the learners are. A change that removes a
      * caught-up member needs all the next members, because it would otherwise lower the number of tolerated failures.
      */
-    boolean isReady(List<String> caughtUpBackups) {
+    boolean areMembersReady(List<String> caughtUpBackups) {
         List<String> current = context.getMembers();
-        if (caughtUpBackups.size() + 1 < context.getQuorumSize()
-                || !members.stream().allMatch(node -> current.contains(node) || isLearnerCaughtUp(node))) {
+        if (caughtUpBackups.size() + 1 < context.getQuorumSize()) {
             return false;
         }
         List<String> laggingBackups = new ArrayList<>(context.getOtherMembers());
@@ -85,7 +86,7 @@ final class ReconfigurationRequest {
         List<Long> incarnations = ordered.stream()
                 .map(node -> current.contains(node)
                         ? metadata.incarnations[current.indexOf(node)]
-                        : Objects.requireNonNull(learners.get(node)).incarnation())
+                        : Objects.requireNonNull(learners.get(node)).incarnation)
                 .toList();
         return new Configuration(
                 metadata.configuration.epoch() + 1,
@@ -96,12 +97,25 @@ final class ReconfigurationRequest {
                 current);
     }
 
-    private boolean isLearnerCaughtUp(String node) {
-        LearnerPosition learner = learners.get(node);
-        ReplicaLog log = context.state.log;
-        return learner != null
-                && context.clock.getMillisSince(learner.receivedMillis()) <= Timeouts.MAX_RETRY_MILLIS
-                && log.getBytesAfter(learner.commitNumber()) - log.getBytesAfter(context.state.getCommitNumber())
-                        <= MAX_LEARNER_LAG_BYTES;
+    boolean areLearnersCaughtUp() {
+        return members.stream().allMatch(node -> context.getMembers().contains(node) || learners.containsKey(node))
+                && learners.values().stream().allMatch(LearnerLag::isCaughtUp);
+    }
+
+    /** A learner reports only between its syncs, so a barrier that needed long on the members' disks allows it more time. */
+    boolean areLearnersResponsive() {
+        long periodMillis = Math.max(Timeouts.MAX_RETRY_MILLIS, context.clock.getMillisSince(barrierMillis) / 2);
+        return learners.values().stream().allMatch(learner -> learner.hasReportedWithin(periodMillis));
+    }
+
+    void appendBarrier() {
+        context.state.append(LogEntries.createNoOp());
+        barrierOpNumber = context.state.getOpNumber();
+        barrierMillis = context.clock.getMillis();
+    }
+
+    boolean hasLaggingLearner() {
+        return learners.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().isThrottlingClients() && context.host.isReachable(entry.getKey()));
     }
 }

@@ -32,6 +32,7 @@ final class Recovering implements Role {
     /** When this incarnation last answered a group recovery of the current view. Volatile, unlike the promise. */
     private long responseMillis = NONE;
 
+    private int failedRoundCount;
     private boolean refusalReported;
 
     Recovering(ReplicaContext context) {
@@ -60,6 +61,7 @@ final class Recovering implements Role {
     @Override
     public void start() {
         context.incarnationChosen = false;
+        context.incarnationConfirmed = true;
         context.host.onEvent(ProtocolEvent.RECOVERY_STARTED);
         sendRequests();
         advance();
@@ -149,7 +151,7 @@ final class Recovering implements Role {
                 long highestView = poller.getHighestView();
                 forgetView();
                 poller.clear();
-                groupRecovery = new GroupRecovery(context, participants, highestView);
+                groupRecovery = new GroupRecovery(context, participants, highestView, failedRoundCount);
                 groupRecovery.sendProposal();
             }
             case TOO_MANY_LOSSES -> {
@@ -193,6 +195,7 @@ final class Recovering implements Role {
     @Override
     public void tick() {
         if (groupRecovery != null && !groupRecovery.tick()) {
+            failedRoundCount++;
             abortGroupRecovery();
         }
         if (transfer != null) {

@@ -16,7 +16,10 @@ final class ReplicaContext {
 
     final ReplicaHost host;
     final String self;
+    /** Stands still while messages are held, except on a serving primary: a request that has not left cannot be late. */
     final ProtocolClock clock;
+
+    final ProtocolClock readClock;
     final ReplicaState state;
     final Metadata metadata;
     final MemberHealth health;
@@ -35,6 +38,9 @@ final class ReplicaContext {
     /** False from the start of a recovery until it has chosen its incarnation. */
     boolean incarnationChosen = true;
 
+    /** False from a restart without recovery until f other members have accepted the incarnation. */
+    boolean incarnationConfirmed = true;
+
     private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
     private List<String> otherMembers = List.of();
     private long otherMembersEpoch = -1;
@@ -46,7 +52,8 @@ final class ReplicaContext {
         clock = new ProtocolClock(host.getNanoTime());
         state = new ReplicaState(host, metadata);
         health = new MemberHealth(host, clock);
-        readBarriers = new ReadBarriers(host, clock);
+        readClock = new ProtocolClock(host.getNanoTime());
+        readBarriers = new ReadBarriers(host, readClock);
         transitions = new Transitions(this);
         lossDeclarations = new LossDeclarations(this);
     }

@@ -52,6 +52,11 @@ public interface ReplicaHost {
     /** The epoch, view or status changed. The host may call the replica's getters from here. */
     void onStatusChanged();
 
+    /** Returns true if an old copy of the disk passes as current. It may lose writes, so it causes {@link #onSuperseded}. */
+    default boolean isDiskTrusted() {
+        return true;
+    }
+
     /** A later incarnation of this member exists. The replica is durably recovering; the process should exit. */
     void onSuperseded();
 

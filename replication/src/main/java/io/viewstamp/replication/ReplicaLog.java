@@ -67,6 +67,11 @@ final class ReplicaLog {
         return endOffsets.get(getOpNumber()) - endOffsets.get(Math.min(opNumber, getOpNumber()));
     }
 
+    /** Returns a byte position that grows with {@code opNumber}, and is that of the base for a dropped entry. */
+    long getEndOffset(long opNumber) {
+        return endOffsets.get(Math.clamp(opNumber, getBaseOpNumber(), getOpNumber()));
+    }
+
     void append(byte[] entry) {
         endOffsets.addLast(endOffsets.get(getOpNumber()) + entry.length + ENTRY_OVERHEAD_BYTES);
         recentEntries.add(entry);

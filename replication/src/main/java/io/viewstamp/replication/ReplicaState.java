@@ -60,6 +60,11 @@ final class ReplicaState {
         return durableOpNumber;
     }
 
+    /** Returns how far {@code opNumber} is behind the commit number; a huge value if the log starts after it. */
+    long getCommittedBytesAfter(long opNumber) {
+        return log.getBytesAfter(opNumber) - log.getBytesAfter(commitNumber);
+    }
+
     LogPosition getPosition() {
         return new LogPosition(metadata.lastNormalView, getOpNumber(), commitNumber);
     }

@@ -5,7 +5,7 @@ public enum ReplicaStatus {
     NORMAL,
     VIEW_CHANGE,
     RECOVERING,
-    /** A member of a new epoch that is fetching the state at the start of that epoch. */
+    /** A member that fetches the state at the start of a new epoch, or has restarted and not reached a quorum yet. */
     TRANSITIONING,
     /** A non-voting replica that is catching up before a reconfiguration. */
     LEARNER,

@@ -4,7 +4,7 @@ package io.viewstamp.replication;
  * The behavior and the volatile fields of one status. {@link Transitions} creates each role; a role that triggers a
  * transition must not touch the replica's state afterwards.
  */
-sealed interface Role permits Primary, Backup, ViewChange, Recovering, Transitioning, Learner, Retiring {
+sealed interface Role permits Primary, Backup, ViewChange, Recovering, Resuming, Transitioning, Learner, Retiring {
     ReplicaStatus getStatus();
 
     /** Called once, when the role has become current. */

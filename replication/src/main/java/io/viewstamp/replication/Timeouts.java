@@ -16,7 +16,10 @@ final class Timeouts {
     /** Doubles with each consecutive view that does not start. */
     static final long VIEW_CHANGE_MILLIS = 1_000;
 
-    /** After this long without an answer a backup does not count toward the primary's quorum. */
+    /**
+     * After this long without an answer a backup does not count toward the primary's quorum. Until the backup
+     * has joined the view, it doubles with each consecutive view that failed.
+     */
     static final long BACKUP_RESPONSE_TIMEOUT_MILLIS = 3_000;
 
     /** The same, when the failure detector reports the backup's node as unreachable. */
@@ -31,6 +34,7 @@ final class Timeouts {
     /** A backup with open streams starts read rounds at a shorter interval than this. */
     static final long BACKUP_STREAMING_MILLIS = 3_000;
 
+    /** Doubles with each consecutive round that fails. */
     static final long GROUP_RECOVERY_MILLIS = 2_000;
 
     static final long TRANSFER_RETRY_MILLIS = 200;

@@ -17,13 +17,17 @@ import org.jspecify.annotations.Nullable;
  * any member                  -- unverified disk, superseded ---------> Recovering
  * any role                    -- later epoch -------------------------> Transitioning, Recovering or Retiring
  * Transitioning               -- the epoch's first state has arrived -> Primary, Backup or ViewChange
+ * Resuming                    -- f members accept its incarnation ----> Primary, Backup or ViewChange
  * Learner, Retiring           -- no longer needed --------------------> Retiring without state (a tombstone)
  * </pre>
  */
 final class Transitions {
     private final ReplicaContext context;
     private @Nullable Role role;
+    /** The number of consecutive views that ended before this replica saw a commit in them. */
     private int failedViewCount;
+
+    private long commitNumberAtViewEntry = -1;
 
     /** True from the end of a recovery until its log is durable; the replica sends nothing meanwhile. */
     private boolean recoveryUnsynced;
@@ -34,6 +38,10 @@ final class Transitions {
 
     Role getRole() {
         return Objects.requireNonNull(role);
+    }
+
+    int getFailedViewCount() {
+        return failedViewCount;
     }
 
     ReplicaStatus getStatus() {
@@ -50,7 +58,7 @@ final class Transitions {
             context.host.onServingChanged(false);
         }
         switch (next) {
-            case Primary _, Backup _, ViewChange _, Transitioning _ -> context.readBarriers.requestRound();
+            case Primary _, Backup _, ViewChange _, Resuming _, Transitioning _ -> context.readBarriers.requestRound();
             case Recovering _, Learner _, Retiring _ -> context.readBarriers.abandonReads();
         }
         next.start();
@@ -77,6 +85,10 @@ final class Transitions {
             setRole(new Transitioning(context));
             return;
         }
+        if (!context.incarnationConfirmed) {
+            setRole(new Resuming(context, firstEntry));
+            return;
+        }
         if (firstEntry) {
             metadata.configuration.previousMembers().stream()
                     .filter(previous -> !context.getMembers().contains(previous))
@@ -101,7 +113,7 @@ final class Transitions {
                 promiseView(view);
                 recovering.onViewRaised();
             }
-            case Transitioning _ -> promiseView(view);
+            case Resuming _, Transitioning _ -> promiseView(view);
             case Learner _, Retiring _ -> {}
         }
     }
@@ -113,7 +125,8 @@ final class Transitions {
     }
 
     void startViewChange(long view) {
-        failedViewCount = role instanceof ViewChange ? failedViewCount + 1 : 0;
+        boolean failed = role instanceof ViewChange || context.state.getCommitNumber() == commitNumberAtViewEntry;
+        failedViewCount = failed ? failedViewCount + 1 : 0;
         promiseView(view);
         context.host.onEvent(ProtocolEvent.VIEW_CHANGE_STARTED);
         setRole(new ViewChange(context, failedViewCount));
@@ -134,6 +147,7 @@ final class Transitions {
             metadata.stateLost = false;
         }
         metadata.lastNormalView = metadata.view;
+        commitNumberAtViewEntry = context.state.getCommitNumber();
         context.state.persist();
         setRole(context.isPrimary(context.self) ? new Primary(context) : new Backup(context));
     }

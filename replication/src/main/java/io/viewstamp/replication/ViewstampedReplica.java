@@ -62,8 +62,11 @@ public final class ViewstampedReplica implements Replica {
         replica.state.load(stored);
         if (stored.condition() != StoredReplica.Condition.CURRENT) {
             replica.markRecoveryRequired(stored.condition());
-        } else if (replica.metadata.mode == Mode.MEMBER) {
-            host.onEvent(ProtocolEvent.RESUMED_FROM_DISK);
+        } else {
+            replica.context.incarnationConfirmed = false;
+            if (replica.metadata.mode == Mode.MEMBER) {
+                host.onEvent(ProtocolEvent.RESUMED_FROM_DISK);
+            }
         }
         return replica.start(false);
     }
@@ -120,7 +123,7 @@ public final class ViewstampedReplica implements Replica {
 
     @Override
     public void tick() {
-        context.clock.advance(host.getNanoTime());
+        advanceClocks();
         CheckpointDownload download = context.download;
         if (download != null) {
             boolean failed = !download.tick();
@@ -132,7 +135,7 @@ public final class ViewstampedReplica implements Replica {
             }
         }
         transitions.getRole().tick();
-        if (!(transitions.getRole() instanceof Primary primary && primary.isServing())) {
+        if (!isServing()) {
             context.readBarriers.checkTimeout();
         }
         context.lossDeclarations.probeMembers();
@@ -140,6 +143,20 @@ public final class ViewstampedReplica implements Replica {
         state.packCommittedEntries();
         trimLog();
         finishStep();
+    }
+
+    private boolean isServing() {
+        return transitions.getRole() instanceof Primary primary && primary.isServing();
+    }
+
+    private void advanceClocks() {
+        long nanoTime = host.getNanoTime();
+        context.readClock.advance(nanoTime);
+        if (state.isMetadataDurable() || isServing()) {
+            context.clock.advance(nanoTime);
+        } else {
+            context.clock.skipTo(nanoTime);
+        }
     }
 
     private void trimLog() {

@@ -27,6 +27,8 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     boolean diskStalled;
     boolean serving;
     boolean exited;
+    boolean diskTrusted = true;
+    long syncMillis;
     int abandonedReadsCount;
     Disk durableDisk;
 
@@ -37,6 +39,9 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     private long writtenSequence;
     private long durableSequence;
     private boolean flushRequested;
+    private Sync sync;
+
+    private record Sync(Disk disk, long sequence, long endMillis) {}
 
     TestNode(TestGroup group, String name) {
         this.group = group;
@@ -58,6 +63,7 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
         exited = false;
         diskStalled = false;
         callbacks.clear();
+        sync = null;
         commands = new ArrayList<>();
         writtenDisk = durableDisk;
         durableSequence = writtenSequence;
@@ -134,8 +140,15 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
         if (diskStalled || (durableSequence == writtenSequence && callbacks.isEmpty())) {
             return false;
         }
-        durableDisk = writtenDisk;
-        durableSequence = writtenSequence;
+        if (sync == null) {
+            sync = new Sync(writtenDisk, writtenSequence, group.nowMillis + syncMillis);
+        }
+        if (group.nowMillis < sync.endMillis()) {
+            return false;
+        }
+        durableDisk = sync.disk();
+        durableSequence = sync.sequence();
+        sync = null;
         replica.onDurable(durableSequence);
         while (!callbacks.isEmpty()) {
             callbacks.removeFirst().run();
@@ -281,6 +294,11 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
 
     @Override
     public void onStatusChanged() {}
+
+    @Override
+    public boolean isDiskTrusted() {
+        return diskTrusted;
+    }
 
     @Override
     public void onSuperseded() {

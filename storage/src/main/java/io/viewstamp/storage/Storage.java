@@ -154,7 +154,10 @@ public final class Storage implements Closeable {
         return log.getSyncAgeNanos();
     }
 
-    /** Returns the random, non-zero id of this run of the WAL. */
+    /** Returns {@link StorageOptions#trustDisk}. */
+public boolean isDiskTrusted() { return log.isDiskTrusted(); }
+
+/** Returns the random, non-zero id of this run of the WAL. */
     public long getRunId() {
         return log.getRunId();
     }

@@ -102,7 +102,9 @@ final class WriteAheadLog implements Closeable {
         return writeSequence;
     }
 
-    long getRunId() {
+    boolean isDiskTrusted() { return options.trustDisk(); }
+
+long getRunId() {
         return runId;
     }
 

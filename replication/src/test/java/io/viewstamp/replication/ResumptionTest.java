@@ -1,0 +1,43 @@
+package io.viewstamp.replication;
+
+import static io.viewstamp.replication.StoredReplica.Condition.CURRENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A proof of a current disk can outlive a later run, which recovered on another path or unseen by the witnesses. */
+class ResumptionTest extends ScriptedGroupTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void obsoleteDiskIsPassiveUntilItRecoversWithoutAnExit(boolean epochChanges) {
+        b.diskTrusted = false;
+        TestNode.Disk oldDisk = b.durableDisk;
+        if (epochChanges) {
+            group.reconfigure("A", "B", "D");
+        }
+        b.reboot();
+        group.run(1_000);
+        group.commit("w");
+
+        group.isolate("B");
+        b.restart(oldDisk, CURRENT);
+        b.replica.onConfigurationAnnounced(a.replica.getConfiguration());
+        group.run(70_000);
+        assertThat(b.getStatus()).isEqualTo(ReplicaStatus.TRANSITIONING);
+
+        group.assertConverges("w");
+        assertThat(b.exited).isFalse();
+    }
+
+    @Test
+    void majorityResumesWithoutTheOtherMember() {
+        commitWithoutC("w");
+        a.kill();
+        b.restart();
+        c.restart();
+        group.assertConverges("w");
+        assertThat(group.countEvents(ProtocolEvent.RECOVERY_STARTED)).isZero();
+    }
+}

@@ -1,0 +1,97 @@
+package io.viewstamp.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No timeout discards the progress of a view change, a recovery or a repair for good. */
+class SlowDeviceTest extends ScriptedGroupTest {
+    private static final List<String> REPAIRED_MEMBERS = List.of("A", "B", "D");
+
+    @ParameterizedTest
+    @CsvSource({"ABC, 1600, true", "ABC, 4000, true", "ABC, 1600, false", "ABC, 4000, false", "ABCDE, 4000, true"})
+    void changesViewOnSlowDisks(String names, long syncMillis, boolean primaryFails) {
+        var members = new TestGroup(1, names.split(""));
+        members.commit("w");
+        members.getRunningNodes().forEach(node -> node.syncMillis = syncMillis);
+        if (primaryFails) {
+            members.getNode("A").kill();
+        } else {
+            members.getNode("A").replica.transferPrimary("B");
+        }
+        assertServesSteadily(members, 20 * syncMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A, 2200", "C, 2200", "ABC, 1100", "ABC, 4000", "B, 4000"})
+    void recoversTheGroupOnSlowDisks(String slowNames, long syncMillis) {
+        group.commit("w");
+        List.of(slowNames.split("")).forEach(name -> group.getNode(name).syncMillis = syncMillis);
+        List.of(a, b, c).forEach(TestNode::reboot);
+        assertServesSteadily(group, 20 * syncMillis);
+    }
+
+    private static void assertServesSteadily(TestGroup members, long timeoutMillis) {
+        members.run(timeoutMillis);
+        assertThat(members.findPrimary()).isNotNull();
+        int viewChangeCount = members.countEvents(ProtocolEvent.VIEW_CHANGE_STARTED);
+        members.submit(members.findPrimary(), "x");
+        members.run(timeoutMillis);
+        assertThat(members.getRunningNodes()).allMatch(node -> node.commands.equals(List.of("w", "x")));
+        assertThat(members.countEvents(ProtocolEvent.VIEW_CHANGE_STARTED)).isEqualTo(viewChangeCount);
+    }
+
+    @Test
+    void keepsAViewWhileItsLogIsInTransitOnASlowLink() {
+        commitWithoutC("x".repeat(1 << 20));
+        group.holdRule = packet -> packet.envelope().message().isBulk();
+        a.kill();
+        group.run(60_000);
+        group.deliverHeld();
+        assertThat(b.serving).isTrue();
+        assertThat(group.countEvents(ProtocolEvent.PRIMARY_STEPPED_DOWN)).isZero();
+    }
+
+    /** The learner fetches 4 MiB per sync, so with 400 ms it is slower than the clients. */
+    @ParameterizedTest
+    @CsvSource({"600000, 60, 60", "300000, 20, 400", "10, 1600, 1600"})
+    void replacesAMemberUnderContinuousWrites(int commandBytes, long memberSyncMillis, long learnerSyncMillis) {
+        startRepair(memberSyncMillis, learnerSyncMillis);
+        runRepairUnderLoad(commandBytes, 30 * learnerSyncMillis);
+        assertThat(a.replica.getConfiguration().members()).isEqualTo(REPAIRED_MEMBERS);
+    }
+
+    @Test
+    void learnerWithoutProgressStopsDelayingWrites() {
+        startRepair(20, 400);
+        runRepairUnderLoad(600_000, 1_500);
+        assertThat(a.replica.isAcceptingCommands()).isFalse();
+        group.holdRule = packet -> packet.is(Message.NewState.class);
+        runRepairUnderLoad(1, 7_000);
+        assertThat(a.replica.getConfiguration().epoch()).isZero();
+        assertThat(a.replica.isAcceptingCommands()).isTrue();
+    }
+
+    private void startRepair(long memberSyncMillis, long learnerSyncMillis) {
+        c.kill();
+        a.syncMillis = memberSyncMillis;
+        b.syncMillis = memberSyncMillis;
+        d.syncMillis = learnerSyncMillis;
+        d.startLearner(group.initial);
+    }
+
+    private void runRepairUnderLoad(int commandBytes, long timeoutMillis) {
+        byte[] command = "x".repeat(commandBytes).getBytes(UTF_8);
+        long endMillis = group.nowMillis + timeoutMillis;
+        while (group.nowMillis < endMillis && a.replica.requestReconfiguration(0, REPAIRED_MEMBERS)) {
+            if (a.replica.isAcceptingCommands()) {
+                a.replica.submit(command);
+            }
+            group.run(TestGroup.TICK_MILLIS);
+        }
+    }
+}
