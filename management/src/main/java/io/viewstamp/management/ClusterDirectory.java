@@ -1,5 +1,6 @@
 package io.viewstamp.management;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,14 @@ public interface ClusterDirectory {
      * Chooses the members of a new group, its primary first. The choice counts as load on this node until a descriptor
      * of {@code namespace} appears or some seconds pass, so balance is best if one node places all concurrent creations.
      *
-     * @return fewer than {@code replicaCount} nodes if too few are alive and accept replicas
+     * @return fewer than {@code replicaCount} nodes if too few are alive and accept a replica of {@code replicaBytes}
      */
-    List<String> chooseMembers(String namespace, int replicaCount);
+    List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes);
+
+    /** Chooses the members of an empty group. */
+    default List<String> chooseMembers(String namespace, int replicaCount) {
+        return chooseMembers(namespace, replicaCount, 0);
+    }
 
     /**
      * Publishes a committed configuration or a deletion; ignored unless it supersedes the known descriptor. Every named
@@ -46,6 +52,9 @@ public interface ClusterDirectory {
     @Nullable
     GroupDescriptor findDescriptor(String namespace);
 
+    /** Returns the undeleted groups that had the name of {@code group} before it. Only a lost catalog leaves any. */
+    List<GroupDescriptor> getEarlierGroups(GroupDescriptor group);
+
     /** Returns the descriptors that are not deleted, the catalog's included, ordered by group id. */
     List<GroupDescriptor> getDescriptors();
 
@@ -60,6 +69,17 @@ public interface ClusterDirectory {
     long getRequestRate(long groupId);
 
     boolean isBalancerPaused();
+
+    /** Returns the target of {@link PlacementControl#setTargetMembers} that is in progress, or an empty list. */
+    List<String> getTargetMembers(long groupId);
+
+    /** Returns a summary of the gossip state, for {@link #encodeGossipDifferences} on another node. */
+    ByteString summarizeGossip();
+
+    /** Returns the entries that the node with {@code summary} may lack, for its {@link #mergeGossip}. */
+    ByteString encodeGossipDifferences(ByteString summary);
+
+    void mergeGossip(ByteString entries);
 
     /** Runs {@code action} once every record that the manager has stored so far is durable, possibly at once. */
     void runWhenDurable(Runnable action);

@@ -9,22 +9,41 @@ public interface PlacementControl {
      *
      * @return a list of another size than {@code replicaCount} if the group is unknown or too few nodes accept replicas
      */
-    List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel);
+    List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel, long replicaBytes);
+
+    /** Returns the version of the latest {@link #setBalancerPaused}, or 0. */
+    long getBalancerVersion();
+
+    long getNodeIntentVersion(String node);
+
+    long getTargetVersion(long groupId);
+
+    /** Returns a version that replaces {@code previousVersion}. A setter ignores a version below the known one. */
+    long createIntentVersion(long previousVersion);
 
     /** Stops or resumes balancing on all nodes. Repair, draining and explicit targets continue. */
-    void setBalancerPaused(boolean paused);
+    void setBalancerPaused(boolean paused, long version);
+
+    default void setBalancerPaused(boolean paused) {
+        setBalancerPaused(paused, createIntentVersion(getBalancerVersion()));
+    }
 
     /** Sets what the operator intends for {@code node}. A removed node that rejoins with an empty disk is active. */
-    void setNodeIntent(String node, NodeIntent intent);
+    void setNodeIntent(String node, NodeIntent intent, long version);
+
+    default void setNodeIntent(String node, NodeIntent intent) {
+        setNodeIntent(node, intent, createIntentVersion(getNodeIntentVersion(node)));
+    }
 
     /**
      * Moves the group to {@code members}, one step per epoch. The target is cleared when it is reached, or when one of
-     * its nodes has to be replaced; an empty list cancels it.
+     * its nodes has to be replaced or has no room; an empty list cancels it.
      *
      * @throws IllegalArgumentException unless {@code members} is empty or has 3 or 5 distinct nodes
      */
-    void setTargetMembers(long groupId, List<String> members);
+    void setTargetMembers(long groupId, List<String> members, long version);
 
-    /** Returns the target that is in progress, or an empty list. */
-    List<String> getTargetMembers(long groupId);
+    default void setTargetMembers(long groupId, List<String> members) {
+        setTargetMembers(groupId, members, createIntentVersion(getTargetVersion(groupId)));
+    }
 }

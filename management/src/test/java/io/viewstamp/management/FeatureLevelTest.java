@@ -13,7 +13,7 @@ class FeatureLevelTest {
     @Test
     void repairBalancingAndResizeSkipOutdatedNode() {
         TestNode outdatedNode = addOutdatedNode();
-        assertThat(cluster.getNode(1).manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL))
+        assertThat(cluster.getNode(1).manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0))
                 .hasSize(5)
                 .doesNotContain(outdatedNode.name);
 

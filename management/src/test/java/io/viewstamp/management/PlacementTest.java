@@ -135,8 +135,8 @@ class PlacementTest {
         manager.setBalancerPaused(true);
         reachTarget(cluster, listOtherNodes(cluster).subList(0, 3));
         assertThat(cluster.protocol.reconfigurationCount).isEqualTo(3);
-        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL));
-        reachTarget(cluster, manager.chooseResizedMembers(1, 3, TestNode.CURRENT_LEVEL));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 3, TestNode.CURRENT_LEVEL, 0));
         assertThat(cluster.protocol.reconfigurationCount).isEqualTo(5);
         reachTarget(cluster, listOtherNodes(cluster).subList(0, 5));
         reachTarget(cluster, listOtherNodes(cluster).subList(0, 3));
@@ -159,7 +159,7 @@ class PlacementTest {
         TestCluster cluster = TestCluster.create(11, 5, 1);
         OracleProtocol.Group group = cluster.protocol.groups.get(1L);
         Manager manager = cluster.nodes.get(group.primary).manager;
-        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0));
         List<String> target = group.descriptor.members().subList(0, 3);
         TestNode unreachable = cluster.nodes.get(target.getLast());
         unreachable.kill();
@@ -194,7 +194,7 @@ class PlacementTest {
         TestCluster cluster = TestCluster.create(13, 7, 1);
         OracleProtocol.Group group = cluster.protocol.groups.get(1L);
         Manager manager = cluster.nodes.get(group.primary).manager;
-        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL));
+        reachTarget(cluster, manager.chooseResizedMembers(1, 5, TestNode.CURRENT_LEVEL, 0));
         String running = group.descriptor.members().get(1);
         String dead = group.descriptor.members().get(2);
         cluster.nodes.get(dead).kill();

@@ -5,6 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.viewstamp.cli.command.ClientCommand;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Text;
+import io.viewstamp.client.Admin;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import java.util.stream.Collectors;
@@ -21,6 +25,11 @@ abstract class AdminCommand extends ClientCommand {
     final int reportRoute(String message, Route route) {
         printResult(Text.escapeControls(message + " on " + formatMembers(route)), result -> putRoute(result, route));
         return ExitCode.SUCCESS;
+    }
+
+    static NamespaceList listNamespaces(Admin admin) {
+        return admin.call(AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
+                .getNamespaces();
     }
 
     static String formatMembers(Route route) {

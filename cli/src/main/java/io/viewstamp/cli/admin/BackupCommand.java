@@ -4,7 +4,9 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.Route;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -15,8 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -32,7 +35,11 @@ public final class BackupCommand extends TransferCommand {
             } else if (Files.exists(file) && !Files.isRegularFile(file)) {
                 throw CommandException.ofUsage("FILE " + file + " is not a regular file");
             } else {
-                backUpNamespace(client.getAdmin(), getNamespaceName(), Files.exists(file) ? file.toRealPath() : file);
+                backUpNamespace(
+                        client.getAdmin(),
+                        getNamespaceName(),
+                        Files.exists(file) ? file.toRealPath() : file,
+                        this::reportProgress);
             }
         } catch (IOException e) {
             throw CommandException.ofFile("write", file, e);
@@ -45,24 +52,49 @@ public final class BackupCommand extends TransferCommand {
         if (Files.exists(file)) {
             throw CommandException.ofUsage("FILE " + file + " exists, and --all needs a new directory");
         }
-        List<Route> namespaces = admin.listNamespaces();
-        Path partial = Files.createTempDirectory(getParent(file), file.getFileName() + ".partial");
-        partial.toFile().deleteOnExit();
-        for (Route route : namespaces) {
-            Path target = partial.resolve(route.getNamespace() + FILE_SUFFIX);
-            target.toFile().deleteOnExit();
-            backUpNamespace(admin, route.getNamespace(), target);
+        NamespaceList list = listNamespaces(admin);
+        if (!list.getIncompleteReason().isEmpty()) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "--all could omit namespaces, so back up each with --namespace: " + list.getIncompleteReason());
         }
-        moveDurably(partial, file);
+        try (PartialDirectory partial = new PartialDirectory(getParent(file), file.getFileName() + ".partial")) {
+            for (Route route : list.getNamespacesList()) {
+                backUpUnlessDeleted(
+                        admin, route.getNamespace(), partial.getPath().resolve(route.getNamespace() + FILE_SUFFIX));
+            }
+            moveDurably(partial.getPath(), file);
+        }
     }
 
-    private void backUpNamespace(Admin admin, String namespaceName, Path target) throws IOException {
+    /** A first failure may be the replacement of the name's group. The second attempt looks the name up in the catalog. */
+    private void backUpUnlessDeleted(Admin admin, String namespaceName, Path target) throws IOException {
+        try {
+            backUpNamespace(admin, namespaceName, target, this::reportProgress);
+        } catch (NamespaceNotFoundException _) {
+            AtomicBoolean exists = new AtomicBoolean();
+            try {
+                backUpNamespace(admin, namespaceName, target, progress -> {
+                    exists.set(true);
+                    reportProgress(progress);
+                });
+            } catch (NamespaceNotFoundException e) {
+                if (exists.get()) {
+                    throw e;
+                }
+                getTerminal().printDiagnostic("skipped namespace " + namespaceName + ", which is being deleted");
+            }
+        }
+    }
+
+    private void backUpNamespace(Admin admin, String namespaceName, Path target, Consumer<BackupProgress> progress)
+            throws IOException {
         Path partial = Files.createTempFile(getParent(target), target.getFileName() + ".", ".partial");
         // Covers SIGINT and SIGTERM, which skip the finally block.
         partial.toFile().deleteOnExit();
         try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel));
-            BackupProgress total = admin.backupNamespace(namespaceName, output, this::reportProgress);
+            BackupProgress total = admin.backupNamespace(namespaceName, output, progress);
             channel.force(true);
             moveDurably(partial, target);
             reportTransfer("backed up", namespaceName, total);

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.cli.command.Table;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceList;
+import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.protocol.Route;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +70,11 @@ public final class NamespaceCommands {
     static final class ListAll extends AdminCommand {
         @Override
         protected int run(ViewstampClient client) {
-            List<Route> routes = client.getAdmin().listNamespaces();
+            NamespaceList list = listNamespaces(client.getAdmin());
+            if (!list.getIncompleteReason().isEmpty()) {
+                getTerminal().printDiagnostic("the list may be incomplete: " + list.getIncompleteReason());
+            }
+            List<Route> routes = list.getNamespacesList();
             Table table = new Table("NAMESPACE", "GROUP", "EPOCH", "PRIMARY", "MEMBERS");
             for (Route route : routes) {
                 table.addRow(
@@ -176,7 +183,22 @@ public final class NamespaceCommands {
                             + " may lose acknowledged writes, and ends all its sessions.");
             Route route = getLongTimeoutAdmin(client).forceRecovery(name);
             getTerminal().printDiagnostic("acknowledged writes that only the lost replicas held are lost");
+            if (NamespaceNames.isValid(name) && isEmpty(client)) {
+                getTerminal()
+                        .printDiagnostic("no key has survived; to use a backup, delete the namespace and restore it");
+                return reportRoute("replaced namespace " + name + " with an empty one", route);
+            }
             return reportRoute("recovered namespace " + name, route);
+        }
+
+        /** The recovery has succeeded, so a failure of this read must not change the exit code. */
+        private boolean isEmpty(ViewstampClient client) {
+            try {
+                return client.getNamespace(name).getInfo().getKeyCount() == 0;
+            } catch (ViewstampException e) {
+                getTerminal().printDiagnostic("cannot count the surviving keys: " + e.getMessage());
+                return false;
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.Route;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -16,32 +17,58 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "restore",
         header = "Create --namespace from a backup.",
-        description = "Exits with 1 if the namespace exists, and with 2 if FILE is damaged. "
-                + AdminCommand.LONG_TIMEOUT_NOTE)
+        description =
+                "Exits with 1 if the namespace exists, with 2 if FILE is damaged, and with 4 if --all fails after its first namespace. "
+                        + AdminCommand.LONG_TIMEOUT_NOTE)
 public final class RestoreCommand extends TransferCommand {
     @Mixin
     ReplicasOption replicas = new ReplicasOption();
 
+    @Option(
+            names = "--skip-existing",
+            description = "With --all: leave the namespaces that exist unchanged, and restore the others.")
+    boolean skipExisting;
+
     @Override
     protected int run(ViewstampClient client) {
+        if (skipExisting && !allNamespaces) {
+            throw CommandException.ofUsage("--skip-existing needs --all");
+        }
         try {
             NavigableMap<String, Path> filesByNamespace =
                     allNamespaces ? verifyAll(client.getAdmin()) : findSingleFile();
-            Admin admin = getLongTimeoutAdmin(client);
-            for (Map.Entry<String, Path> backup : filesByNamespace.entrySet()) {
-                BackupProgress total = admin.restoreNamespace(
-                        backup.getKey(), replicas.count, backup.getValue(), this::reportProgress);
-                reportTransfer("restored", backup.getKey(), total);
-            }
+            restoreFiles(getLongTimeoutAdmin(client), filesByNamespace);
         } catch (IOException e) {
             throw CommandException.ofFile("read", file, e);
         }
         getTerminal().printDiagnostic("writes after the backup are lost, and sessions and grants are not restored");
         return ExitCode.SUCCESS;
+    }
+
+    private void restoreFiles(Admin admin, NavigableMap<String, Path> filesByNamespace) throws IOException {
+        int restoredCount = 0;
+        for (Map.Entry<String, Path> backup : filesByNamespace.entrySet()) {
+            try {
+                BackupProgress total = admin.restoreNamespace(
+                        backup.getKey(), replicas.count, backup.getValue(), this::reportProgress);
+                restoredCount++;
+                reportTransfer("restored", backup.getKey(), total);
+            } catch (ViewstampException | IOException e) {
+                if (restoredCount == 0) {
+                    throw e;
+                }
+                throw new CommandException(
+                        ExitCode.OUTCOME_UNKNOWN,
+                        "restored " + restoredCount + " of " + filesByNamespace.size()
+                                + " namespaces; to continue, repeat the command with --skip-existing. Namespace "
+                                + backup.getKey() + " failed: " + e.getMessage());
+            }
+        }
     }
 
     private NavigableMap<String, Path> findSingleFile() {
@@ -68,10 +95,15 @@ public final class RestoreCommand extends TransferCommand {
                 .map(Route::getNamespace)
                 .filter(filesByNamespace::containsKey)
                 .toList();
-        if (!existing.isEmpty()) {
+        if (skipExisting) {
+            for (String namespace : existing) {
+                filesByNamespace.remove(namespace);
+                getTerminal().printDiagnostic("skipped namespace " + namespace + ", which exists");
+            }
+        } else if (!existing.isEmpty()) {
             throw new CommandException(
                     ExitCode.NEGATIVE,
-                    "the namespaces " + existing + " already exist; delete them, or move their files out of " + file);
+                    "the namespaces " + existing + " already exist; delete them, or pass --skip-existing");
         }
         return filesByNamespace;
     }

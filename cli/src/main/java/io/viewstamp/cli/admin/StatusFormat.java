@@ -58,6 +58,9 @@ final class StatusFormat {
                 .filter(group -> !group.getRepairBlockedBy().isEmpty())
                 .forEach(group -> sections.add(Text.escapeControls(
                         group.getName() + " cannot replace a member: " + group.getRepairBlockedBy())));
+        for (NamespaceStatus group : groups) {
+            group.getNoticesList().forEach(notice -> sections.add(Text.escapeControls(group.getName() + " " + notice)));
+        }
         describeUpgrade(status.getNodesList(), groups).ifPresent(sections::add);
         return String.join("\n\n", sections);
     }
@@ -167,6 +170,7 @@ final class StatusFormat {
                 .put("repair_blocked_by", emptyToNull(group.getRepairBlockedBy()))
                 .put("waiting_for", emptyToNull(group.getWaitingFor()))
                 .put("remedy", emptyToNull(group.getRemedy()));
+        group.getNoticesList().forEach(object.putArray("notices")::add);
         ArrayNode members = object.putArray("members");
         for (MemberStatus member : group.getMembersList()) {
             members.addObject()

@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 /** Sends administrative requests, and composes backup and restore from them. Immutable. */
 final class DefaultAdmin implements Admin {
     private static final int BACKUP_PAGE_KEY_COUNT = 2000;
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(5);
 
     private final DefaultClient client;
     private final ClientContext context;
@@ -132,8 +133,29 @@ final class DefaultAdmin implements Admin {
                         .setReplicaCount(replicaCount)
                         .setQuotaBytes(requiredBytes > Limits.DEFAULT_QUOTA_BYTES ? requiredBytes : 0)
                         .setRestore(true)
+                        .setRestoredKeyCount(total.keyCount())
+                        .setRestoredBytes(total.byteCount())
                         .build())
                 .getGroupId();
+        BackupFile.Summary imported;
+        try {
+            imported = importKeys(name, groupId, file, total, progress);
+        } catch (IOException | RuntimeException e) {
+            abortRestore(name, groupId, e);
+            throw e;
+        }
+        call(AdminRequest.newBuilder()
+                .setFinishRestore(FinishRestoreRequest.newBuilder()
+                        .setNamespace(name)
+                        .setGroupId(groupId)
+                        .setBackupRevision(total.revision())
+                        .setSource(imported.source())));
+        return total;
+    }
+
+    private BackupFile.Summary importKeys(
+            String name, long groupId, Path file, BackupProgress total, Consumer<BackupProgress> progress)
+            throws IOException {
         BackupFile.Summary imported = BackupFile.readBlocks(file, (block, blockProgress) -> {
             call(AdminRequest.newBuilder()
                     .setImportKeys(ImportKeysRequest.newBuilder()
@@ -146,12 +168,20 @@ final class DefaultAdmin implements Admin {
             throw new IOException(
                     "backup file " + file + " changed during the restore: " + total + " became " + imported.total());
         }
-        call(AdminRequest.newBuilder()
-                .setFinishRestore(FinishRestoreRequest.newBuilder()
-                        .setNamespace(name)
-                        .setGroupId(groupId)
-                        .setBackupRevision(total.revision())
-                        .setSource(imported.source())));
-        return total;
+        return imported;
+    }
+
+    /** Frees the name and the imported keys. If this fails, the catalog does it once the restore has been idle for 60 s. */
+    private void abortRestore(String name, long groupId, Exception cause) {
+        try {
+            withTimeout(Duration.ofNanos(Math.min(timeoutNanos, ABORT_TIMEOUT.toNanos())))
+                    .call(AdminRequest.newBuilder()
+                            .setImportKeys(ImportKeysRequest.newBuilder()
+                                    .setNamespace(name)
+                                    .setGroupId(groupId)
+                                    .setAbort(true)));
+        } catch (RuntimeException e) {
+            cause.addSuppressed(e);
+        }
     }
 }

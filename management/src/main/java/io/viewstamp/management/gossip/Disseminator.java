@@ -78,11 +78,27 @@ public final class Disseminator {
         }
     }
 
-    public void onBucketHashes(String sender, BucketHashes hashes) {
+    /** Returns all entries of the buckets that differ from {@code hashes}. */
+    public Entries listDifferences(BucketHashes hashes) {
+        checkBucketCount(hashes);
+        Entries.Builder entries = Entries.newBuilder();
+        for (int index = 0; index < EntryStore.BUCKET_COUNT; index++) {
+            if (hashes.getHashes(index) != store.getBucketHash(index)) {
+                store.getBucket(index).forEach(item -> entries.addEntries(item.entry()));
+            }
+        }
+        return entries.build();
+    }
+
+    private static void checkBucketCount(BucketHashes hashes) {
         if (hashes.getHashesCount() != EntryStore.BUCKET_COUNT) {
             throw new IllegalArgumentException(
                     "bucket hash count=" + hashes.getHashesCount() + " must be " + EntryStore.BUCKET_COUNT);
         }
+    }
+
+    public void onBucketHashes(String sender, BucketHashes hashes) {
+        checkBucketCount(hashes);
         if (Collections.frequency(hashes.getHashesList(), 0L) > EntryStore.BUCKET_COUNT / 2) {
             sendEntries(sender, listStartEntries(sender, hashes));
         }
@@ -175,10 +191,14 @@ public final class Disseminator {
     }
 
     private void sendBucketHashes(List<String> nodes) {
+        messenger.sendToAll(nodes, Envelope.newBuilder().setBucketHashes(createBucketHashes()));
+    }
+
+    public BucketHashes createBucketHashes() {
         BucketHashes.Builder hashes = BucketHashes.newBuilder();
         for (int index = 0; index < EntryStore.BUCKET_COUNT; index++) {
             hashes.addHashes(store.getBucketHash(index));
         }
-        messenger.sendToAll(nodes, Envelope.newBuilder().setBucketHashes(hashes));
+        return hashes.build();
     }
 }

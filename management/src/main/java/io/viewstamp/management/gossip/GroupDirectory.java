@@ -5,6 +5,7 @@ import io.viewstamp.management.PrimaryHint;
 import io.viewstamp.management.wire.Entry;
 import io.viewstamp.management.wire.GroupEntry;
 import io.viewstamp.management.wire.HintEntry;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,15 @@ public final class GroupDirectory {
     public @Nullable GroupDescriptor findDescriptor(String namespace) {
         NavigableSet<Long> groupIds = groupIdsByNamespace.get(namespace);
         return groupIds == null ? null : descriptors.get(groupIds.last());
+    }
+
+    public List<GroupDescriptor> getEarlierGroups(GroupDescriptor group) {
+        return groupIdsByNamespace
+                .getOrDefault(group.namespace(), Collections.emptyNavigableSet())
+                .headSet(group.groupId())
+                .stream()
+                .map(descriptors::get)
+                .toList();
     }
 
     /** Returns the descriptors that are not deleted, ordered by group id. */

@@ -40,11 +40,21 @@ public final class Intents {
         return balancer.getPaused();
     }
 
-    public void setBalancerPaused(boolean paused) {
+    public long getBalancerVersion() {
+        return balancer.getVersion();
+    }
+
+    public long getNodeIntentVersion(String node) {
+        return getNodeEntry(node).getVersion();
+    }
+
+    public long getTargetVersion(long groupId) {
+        return getTargetEntry(groupId).getVersion();
+    }
+
+    public void setBalancerPaused(boolean paused, long version) {
         store.publishEntry(Entry.newBuilder()
-                .setBalancer(BalancerEntry.newBuilder()
-                        .setVersion(createVersion(balancer.getVersion()))
-                        .setPaused(paused)));
+                .setBalancer(BalancerEntry.newBuilder().setVersion(version).setPaused(paused)));
     }
 
     public NodeIntent getNodeIntent(String node) {
@@ -55,11 +65,11 @@ public final class Intents {
         return entry.getDraining() ? NodeIntent.DRAINING : NodeIntent.ACTIVE;
     }
 
-    public void setNodeIntent(String node, NodeIntent intent) {
+    public void setNodeIntent(String node, NodeIntent intent, long version) {
         store.publishEntry(Entry.newBuilder()
                 .setNodeIntent(NodeIntentEntry.newBuilder()
                         .setNode(node)
-                        .setVersion(createVersion(getNodeEntry(node).getVersion()))
+                        .setVersion(version)
                         .setDraining(intent == NodeIntent.DRAINING)
                         .setRemoved(intent == NodeIntent.REMOVED)));
     }
@@ -68,12 +78,12 @@ public final class Intents {
         return getTargetEntry(groupId).getMembersList();
     }
 
-    public void setTargetMembers(long groupId, List<String> members) {
+    public void setTargetMembers(long groupId, List<String> members, long version) {
         int size = members.size();
         if ((size != 0 && size != 3 && size != 5) || new HashSet<>(members).size() != size) {
             throw new IllegalArgumentException("members=" + members + " must be 3 or 5 distinct nodes");
         }
-        publishTarget(groupId, createVersion(getTargetEntry(groupId).getVersion()), members);
+        publishTarget(groupId, version, members);
     }
 
     /** Ends the known target with the next version, so that a later target that is still spreading prevails. */
@@ -98,7 +108,7 @@ public final class Intents {
     }
 
     /** Leaves one version free for {@link #clearTarget}. */
-    private long createVersion(long previousVersion) {
+    public long createVersion(long previousVersion) {
         return Math.max(host.getWallClockMicros(), previousVersion + 2);
     }
 }

@@ -194,14 +194,16 @@ public final class Prober {
         boolean isolated = countAliveNodes() == 1;
         for (String seed : seeds) {
             boolean due = isolated ? roundStarts || tickCount <= 2 * TICKS_PER_ROUND : drawRediscoveryPing(1);
-            if (due && membership.getEntries().stream().noneMatch(entry -> isAliveAt(entry, seed))) {
+            if (due && membership.getEntries().stream().noneMatch(entry -> isAliveOrRemovedAt(entry, seed))) {
                 messenger.sendToAddress(seed, createPing(""));
             }
         }
     }
 
-    private static boolean isAliveAt(MemberEntry entry, String address) {
-        return !entry.getSuspect() && entry.getAddress().equals(address);
+    /** The address of a removed node may belong to another cluster by now. */
+    private boolean isAliveOrRemovedAt(MemberEntry entry, String address) {
+        return entry.getAddress().equals(address)
+                && (!entry.getSuspect() || intents.getNodeIntent(entry.getName()) == NodeIntent.REMOVED);
     }
 
     private boolean drawRediscoveryPing(int targetCount) {

@@ -1,5 +1,6 @@
 package io.viewstamp.management.node;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.LocalReplica;
 import io.viewstamp.management.Manager;
@@ -26,6 +27,8 @@ import io.viewstamp.management.placement.PermitIssuer;
 import io.viewstamp.management.transport.Codec;
 import io.viewstamp.management.transport.Messenger;
 import io.viewstamp.management.transport.RecordWriter;
+import io.viewstamp.management.wire.BucketHashes;
+import io.viewstamp.management.wire.Entries;
 import io.viewstamp.management.wire.Entry;
 import io.viewstamp.management.wire.Envelope;
 import io.viewstamp.management.wire.GroupEntry;
@@ -221,22 +224,18 @@ public final class GossipManager implements Manager {
     }
 
     @Override
-    public List<String> chooseMembers(String namespace, int replicaCount) {
-        return selector.chooseMembers(namespace, replicaCount);
+    public List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
+        return selector.chooseMembers(namespace, replicaCount, replicaBytes);
     }
 
     @Override
-    public List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel) {
+    public List<String> chooseResizedMembers(long groupId, int replicaCount, int featureLevel, long replicaBytes) {
         GroupDescriptor group = directory.findDescriptor(groupId);
         if (group == null || group.deleted()) {
             return List.of();
         }
         return selector.resizeMembers(
-                group.members(),
-                directory.getPrimaryHint(group).node(),
-                replicaCount,
-                directory.getStoredBytes(groupId),
-                featureLevel);
+                group.members(), directory.getPrimaryHint(group).node(), replicaCount, replicaBytes, featureLevel);
     }
 
     @Override
@@ -252,6 +251,11 @@ public final class GossipManager implements Manager {
     @Override
     public @Nullable GroupDescriptor findDescriptor(String namespace) {
         return directory.findDescriptor(namespace);
+    }
+
+    @Override
+    public List<GroupDescriptor> getEarlierGroups(GroupDescriptor group) {
+        return directory.getEarlierGroups(group);
     }
 
     @Override
@@ -281,18 +285,55 @@ public final class GossipManager implements Manager {
     }
 
     @Override
-    public void setBalancerPaused(boolean paused) {
-        intents.setBalancerPaused(paused);
+    public long getBalancerVersion() {
+        return intents.getBalancerVersion();
     }
 
     @Override
-    public void setNodeIntent(String node, NodeIntent intent) {
-        intents.setNodeIntent(node, intent);
+    public long getNodeIntentVersion(String node) {
+        return intents.getNodeIntentVersion(node);
     }
 
     @Override
-    public void setTargetMembers(long groupId, List<String> members) {
-        intents.setTargetMembers(groupId, members);
+    public long getTargetVersion(long groupId) {
+        return intents.getTargetVersion(groupId);
+    }
+
+    @Override
+    public long createIntentVersion(long previousVersion) {
+        return intents.createVersion(previousVersion);
+    }
+
+    @Override
+    public void setBalancerPaused(boolean paused, long version) {
+        intents.setBalancerPaused(paused, version);
+    }
+
+    @Override
+    public void setNodeIntent(String node, NodeIntent intent, long version) {
+        intents.setNodeIntent(node, intent, version);
+    }
+
+    @Override
+    public void setTargetMembers(long groupId, List<String> members, long version) {
+        intents.setTargetMembers(groupId, members, version);
+    }
+
+    @Override
+    public ByteString summarizeGossip() {
+        return ByteString.copyFrom(Codec.encode(disseminator.createBucketHashes()));
+    }
+
+    @Override
+    public ByteString encodeGossipDifferences(ByteString summary) {
+        Entries entries = disseminator.listDifferences(Codec.decode(BucketHashes.parser(), summary.toByteArray()));
+        return ByteString.copyFrom(
+                messenger.encodeEnvelope(Envelope.newBuilder().setEntries(entries)));
+    }
+
+    @Override
+    public void mergeGossip(ByteString entries) {
+        onMessage("", entries.toByteArray());
     }
 
     @Override
@@ -382,7 +423,7 @@ public final class GossipManager implements Manager {
                 && entry.getRemoved()
                 && startedEmpty
                 && entry.getVersion() < startMicros) {
-            intents.setNodeIntent(settings.name(), NodeIntent.ACTIVE);
+            setNodeIntent(settings.name(), NodeIntent.ACTIVE);
         }
     }
 

@@ -50,9 +50,9 @@ public final class MemberSelector {
     }
 
     /** Chooses and reserves the members of a new group, the primary first. */
-    public List<String> chooseMembers(String namespace, int replicaCount) {
+    public List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
         releaseReservation(namespace);
-        List<String> members = new ArrayList<>(addMembers(List.of(), replicaCount, 0, 0));
+        List<String> members = new ArrayList<>(addMembers(List.of(), replicaCount, replicaBytes, 0));
         members.sort(Comparator.comparingInt(this::countPrimaries));
         if (members.size() == replicaCount && replicaCount > 0 && reservations.size() < MAX_RESERVATION_COUNT) {
             reservations.put(namespace, new Reservation(List.copyOf(members), host.getNanoTime() + RESERVATION_NANOS));

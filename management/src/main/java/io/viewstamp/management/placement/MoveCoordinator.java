@@ -101,7 +101,7 @@ public final class MoveCoordinator {
         this.cluster = cluster;
         replicaBackoffs = new Backoffs(host);
         transferBackoffs = new Backoffs(host);
-        repairPlanner = new RepairPlanner(cluster, selector, replicaBackoffs, this::countPrimaries);
+        repairPlanner = new RepairPlanner(host, cluster, selector, replicaBackoffs, this::countPrimaries);
         balancePlanner = new BalancePlanner(cluster, selector, replicaBackoffs);
         transferPlanner = new TransferPlanner(host, cluster, transferBackoffs);
         lastGroupSetChangeNanos = host.getNanoTime();

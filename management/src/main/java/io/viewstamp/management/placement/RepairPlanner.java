@@ -1,12 +1,16 @@
 package io.viewstamp.management.placement;
 
+import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.placement.MemberSelector.Candidate;
 import io.viewstamp.management.placement.Step.Claim;
 import io.viewstamp.management.placement.Step.Reason;
 import io.viewstamp.management.wire.PermitKind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +23,26 @@ final class RepairPlanner {
     /** In requests per second. From this rate on, a new primary needs compiled code and the clients' connections. */
     private static final long MIN_BUSY_GROUP_RATE = 50;
 
+    /** Longer than the reservation of an interrupted step keeps a node's room. */
+    private static final long ROOM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Map<Long, RoomShortage> shortagesByGroupId = new HashMap<>();
+    private final ManagerHost host;
     private final ClusterView cluster;
     private final MemberSelector selector;
     private final Backoffs backoffs;
     private final ToIntFunction<String> primaryCounts;
 
+    private record RoomShortage(long targetVersion, long startNanos) {}
+
     /** {@code primaryCounts} includes the transfers that this node has in progress. */
     RepairPlanner(
-            ClusterView cluster, MemberSelector selector, Backoffs backoffs, ToIntFunction<String> primaryCounts) {
+            ManagerHost host,
+            ClusterView cluster,
+            MemberSelector selector,
+            Backoffs backoffs,
+            ToIntFunction<String> primaryCounts) {
+        this.host = host;
         this.cluster = cluster;
         this.selector = selector;
         this.backoffs = backoffs;
@@ -48,8 +64,28 @@ final class RepairPlanner {
         return target;
     }
 
+    /** Runs only between steps, because the learner of a running step takes the room itself. */
+    private void cancelTargetWithoutRoom(LedGroup group) {
+        long groupId = group.getGroupId();
+        RoomShortage previous = shortagesByGroupId.remove(groupId);
+        if (cluster.intents().getTargetMembers(groupId).stream()
+                .allMatch(node -> group.getMembers().contains(node) || cluster.hasRoom(node, group.getCopyBytes()))) {
+            return;
+        }
+        long version = cluster.intents().getTargetVersion(groupId);
+        RoomShortage shortage = previous != null && previous.targetVersion() == version
+                ? previous
+                : new RoomShortage(version, host.getNanoTime());
+        if (host.getNanoTime() - shortage.startNanos() >= ROOM_TIMEOUT_NANOS) {
+            cluster.intents().clearTarget(groupId);
+        } else {
+            shortagesByGroupId.put(groupId, shortage);
+        }
+    }
+
     @Nullable
     Step planStep(LedGroup group) {
+        cancelTargetWithoutRoom(group);
         List<String> target = refreshTarget(group);
         Step step = target.isEmpty() ? null : planTargetStep(group, target);
         if (step != null) {
@@ -65,7 +101,7 @@ final class RepairPlanner {
         }
         for (String backup : group.getBackups()) {
             // Draining is not urgent, so it does not take a healthy member from a degraded group.
-            if (step == null && target.isEmpty() && !cluster.isActive(backup) && areOthersHealthy(group, backup)) {
+            if (step == null && !cluster.isActive(backup) && areOthersHealthy(group, backup)) {
                 step = planSwap(group, Reason.DRAIN, backup);
             }
         }

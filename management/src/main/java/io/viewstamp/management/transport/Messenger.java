@@ -47,7 +47,7 @@ public final class Messenger {
         host.sendMessageToAddress(address, encodeEnvelope(envelope));
     }
 
-    private byte[] encodeEnvelope(Envelope.Builder envelope) {
+    public byte[] encodeEnvelope(Envelope.Builder envelope) {
         return Codec.encode(envelope.setClusterId(clusterId).build());
     }
 }

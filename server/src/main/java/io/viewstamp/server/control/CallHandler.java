@@ -62,7 +62,9 @@ final class CallHandler {
             }
             case CATALOG_REQUEST -> catalogHost.handle(call.getCatalogRequest()).thenApply(reply::mergeFrom);
             case SURVEY ->
-                ClusterSurvey.answer(context, dataPlane, call.getSurvey()).thenApply(reply::setSurvey);
+                ClusterSurvey.answer(context, dataPlane, call.getSurvey())
+                        .thenApply(survey ->
+                                reply.setSurvey(survey.toBuilder().addAllAwaitedNodes(catalogHost.getAwaitedNodes())));
             case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case TRANSFER_PRIMARY -> {

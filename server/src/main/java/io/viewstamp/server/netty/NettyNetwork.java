@@ -27,6 +27,8 @@ import io.viewstamp.server.runtime.Network;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -116,16 +118,31 @@ final class NettyNetwork implements Network {
 
     @Override
     public void connect(EventLoop loop, String address, ConnectionHandler handler) {
-        var _ = resolveAddress(address)
-                .whenCompleteAsync(
-                        (resolved, failure) -> {
-                            if (failure == null) {
-                                connectResolved((NettyEventLoop) loop, resolved, handler);
-                            } else {
-                                handler.onClosed(CloseCause.UNREACHABLE, String.valueOf(failure.getMessage()));
-                            }
-                        },
-                        loop);
+        connectWhenResolved(loop, resolveAddress(address), handler);
+    }
+
+    @Override
+    public void connectToAny(EventLoop loop, String address, ConnectionHandler handler) {
+        connectWhenResolved(loop, resolveAddress(address).thenApply(NettyNetwork::shuffleAddresses), handler);
+    }
+
+    private static List<InetSocketAddress> shuffleAddresses(List<InetSocketAddress> addresses) {
+        List<InetSocketAddress> shuffled = new ArrayList<>(addresses);
+        Collections.shuffle(shuffled);
+        return shuffled;
+    }
+
+    private void connectWhenResolved(
+            EventLoop loop, CompletableFuture<List<InetSocketAddress>> addresses, ConnectionHandler handler) {
+        var _ = addresses.whenCompleteAsync(
+                (resolved, failure) -> {
+                    if (failure == null) {
+                        connectResolved((NettyEventLoop) loop, resolved, handler);
+                    } else {
+                        handler.onClosed(CloseCause.UNREACHABLE, String.valueOf(failure.getMessage()));
+                    }
+                },
+                loop);
     }
 
     private CompletableFuture<List<InetSocketAddress>> resolveAddress(String address) {

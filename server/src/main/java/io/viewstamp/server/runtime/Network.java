@@ -19,6 +19,11 @@ public interface Network {
      */
     void connect(EventLoop loop, String address, ConnectionHandler handler);
 
+    /** Like {@link #connect}, but tries the addresses of a name in random order, since each may be another node's. */
+    default void connectToAny(EventLoop loop, String address, ConnectionHandler handler) {
+        connect(loop, address, handler);
+    }
+
     /** An open port. */
     interface Listener {
         /** Refuses further connections, and leaves the accepted ones open. Called on the control loop. */

@@ -107,6 +107,14 @@ final class InboundHandshake implements ChannelListener {
         } else if (hello.getPeer().getPurpose() != Purpose.CONTROL
                 && (hello.getClusterId() == 0 || reply.getClusterId() == 0)) {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");
+        } else if (reply.getClusterId() == 0
+                && hello.getClusterId() != 0
+                && hello.getExpectedNodeName().isEmpty()) {
+            // The peer knows only this address, which may have belonged to a seed of its cluster.
+            String problem = "node " + reply.getNodeName() + " joins cluster_id="
+                    + Transport.formatClusterId(hello.getClusterId()) + " only through its own seeds";
+            logRefusal(problem, problem);
+            refuse(reply, FailureCode.UNAVAILABLE, problem);
         } else {
             acceptPeer(hello, reply);
         }

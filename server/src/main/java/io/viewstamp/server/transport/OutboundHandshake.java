@@ -47,7 +47,11 @@ final class OutboundHandshake implements ChannelListener {
             Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
         OutboundHandshake handshake = new OutboundHandshake(transport, loop, node, address, purpose, callback);
         handshake.channel.setListener(handshake);
-        transport.getNetwork().connect(loop.getEventLoop(), address, handshake.channel);
+        if (node.isEmpty()) {
+            transport.getNetwork().connectToAny(loop.getEventLoop(), address, handshake.channel);
+        } else {
+            transport.getNetwork().connect(loop.getEventLoop(), address, handshake.channel);
+        }
         loop.schedule(TIMEOUT_NANOS, () -> handshake.fail(false, "the handshake timed out"));
         return handshake;
     }

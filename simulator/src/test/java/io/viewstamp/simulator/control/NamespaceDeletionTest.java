@@ -2,7 +2,9 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -22,5 +24,66 @@ class NamespaceDeletionTest {
 
         ScriptedCluster.requireSuccess(cluster.await(deletion));
         assertThat(cluster.getNowMillis() - startMillis).isBetween(21_000L, 24_000L);
+    }
+
+    @Test
+    void deletionFinishesAfterTheSealedGroupLosesItsMajority() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.transferPrimary("_catalog", "n1"));
+        cluster.campaign(
+                cluster.run("n1", Requests.create("orders", "n1", "n4", "n5"))
+                        .getRoute()
+                        .getGroupId(),
+                20_000);
+        CompletableFuture<Response> deletion =
+                cluster.sendAdmin("n6", Requests.delete("orders").setTimeoutMillis(100_000));
+        cluster.runForMillis(2_000);
+
+        List.of("n1", "n4").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(6_000);
+
+        cluster.runExpectingFailure("n6", Requests.forceRecovery("orders"), FailureCode.NAMESPACE_NOT_FOUND);
+        ScriptedCluster.requireSuccess(cluster.await(deletion));
+        cluster.run("n6", Requests.create("orders"));
+    }
+
+    @Test
+    void deletionFailsIfAForcedRecoveryPrecedesItsSeal() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"));
+        cluster.runForMillis(1_000);
+        cluster.getNode("n6").kill();
+        cluster.getNode("n5").stallDisk(10_000);
+        CompletableFuture<Response> deletion =
+                cluster.sendAdmin("n1", Requests.delete("orders").setTimeoutMillis(100_000));
+        cluster.runForMillis(200);
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n6").start();
+        cluster.runForMillis(10_000);
+
+        cluster.run("n1", Requests.forceRecovery("orders"));
+
+        assertThat(cluster.await(deletion).getFailure().getMessage()).contains("has cancelled this deletion");
+        assertThat(cluster.getStatus("n1", "orders").getServing()).isTrue();
+    }
+
+    @Test
+    void groupWithoutASurvivorIsDeletedOnceItsGrantsHaveExpired() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        long token = cluster.campaign(
+                cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                        .getRoute()
+                        .getGroupId(),
+                60_000);
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(5_000);
+        long startMillis = cluster.getNowMillis();
+
+        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
+
+        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(60_000);
+        assertThat(cluster.campaign(
+                        cluster.run("n1", Requests.create("orders")).getRoute().getGroupId(), 1_000))
+                .isGreaterThan(token);
     }
 }

@@ -2,8 +2,6 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.protocol.AdminRequest;
-import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Response;
@@ -242,12 +240,11 @@ class NamespaceLifecycleTest {
             assertThat(listNamespaces(cluster, node)).containsExactly("default");
         }
         cluster.partition("n6");
-        assertThat(listNamespaces(cluster, "n6")).contains("default");
+        cluster.runExpectingFailure("n6", Requests.list(), FailureCode.UNAVAILABLE);
     }
 
     private static List<String> listNamespaces(ScriptedCluster cluster, String node) {
-        AdminRequest.Builder request = AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance());
-        return cluster.run(node, request).getNamespaces().getNamespacesList().stream()
+        return cluster.run(node, Requests.list()).getNamespaces().getNamespacesList().stream()
                 .map(Route::getNamespace)
                 .toList();
     }

@@ -161,4 +161,23 @@ class PlacementTest {
         cluster.waitUntilHealthy("default", "orders");
         assertThat(cluster.getValues(groupId, "key")).containsExactly("new");
     }
+
+    @Test
+    void statusRepeatsTheRemedyForAMemberThatMissedTheLostDeclaration() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        long groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "value");
+        List.of("n5", "n6").forEach(node -> cluster.getNode(node).kill());
+        cluster.run("n1", Requests.remove("n6", true));
+
+        cluster.getNode("n5").disk.losePower();
+        cluster.getNode("n5").start();
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.getStatus("n1", "orders").getRemedy()).isEqualTo("viewstamp node remove n6 --lost");
+        cluster.run("n1", Requests.remove("n6", true));
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
+    }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.MoveNamespaceRequest;
 import io.viewstamp.protocol.NamespaceName;
@@ -13,6 +14,7 @@ import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
+import io.viewstamp.protocol.SetBalancerRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
 import io.viewstamp.protocol.Write;
 import java.util.List;
@@ -68,6 +70,25 @@ public final class Requests {
     static AdminRequest.Builder forceRecovery(String namespace) {
         return AdminRequest.newBuilder()
                 .setForceRecovery(NamespaceName.newBuilder().setNamespace(namespace));
+    }
+
+    static AdminRequest.Builder list() {
+        return AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance());
+    }
+
+    static AdminRequest.Builder resume(String node) {
+        return AdminRequest.newBuilder().setResumeNode(NodeName.newBuilder().setNode(node));
+    }
+
+    static AdminRequest.Builder setBalancer(boolean paused) {
+        return AdminRequest.newBuilder()
+                .setSetBalancer(SetBalancerRequest.newBuilder().setPaused(paused));
+    }
+
+    static AdminRequest.Builder startRestore(String namespace, String... nodes) {
+        AdminRequest.Builder request = create(namespace, nodes);
+        request.getCreateNamespaceBuilder().setRestore(true);
+        return request;
     }
 
     static Request.Builder write(Command.Builder command) {

@@ -7,13 +7,17 @@ import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 
-/** An administrative request. Every attempt carries the same tokens, so that a repetition has no second effect. */
+/**
+ * An administrative request. Every attempt carries the same tokens and binding, so that a repetition has no second effect
+ * and a delayed attempt none on a later state.
+ */
 public final class AdminCall extends AnyNodeCall {
     private final AdminRequest.Builder request;
 
     public AdminCall(AnyNodeCalls calls, AdminRequest request, long deadlineNanos, Completion completion) {
         super(calls, deadlineNanos, true, completion);
         this.request = request.toBuilder();
+        this.request.setReturnsBinding(true);
         if (request.getRequestToken() == 0) {
             this.request.setRequestToken(runtime.getRandom().nextLong(1, Long.MAX_VALUE));
         }
@@ -53,6 +57,9 @@ public final class AdminCall extends AnyNodeCall {
     void handleResponse(Response response, long nowNanos) {
         if (response.hasFailure()) {
             fail(response.getFailure());
+        } else if (response.getAdmin().hasBinding()) {
+            request.setBinding(response.getAdmin().getBinding());
+            resend(nowNanos);
         } else {
             succeed(response);
         }

@@ -106,6 +106,13 @@ abstract class AnyNodeCall {
         runtime.wakeAt(nextAttemptNanos);
     }
 
+    /** Sends the request again, to the node that has just responded. */
+    final void resend(long nowNanos) {
+        if (connection != null && attempt == null) {
+            sendIfConnected(connection, nowNanos);
+        }
+    }
+
     final String describeProblem() {
         if (lastErrorMessage != null) {
             return lastErrorMessage;

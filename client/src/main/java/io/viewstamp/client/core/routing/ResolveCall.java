@@ -32,7 +32,8 @@ final class ResolveCall extends AnyNodeCall {
 
     @Override
     Request.Builder createRequest(long nowNanos) {
-        return Request.newBuilder().setResolve(ResolveRequest.newBuilder().setNamespace(namespace));
+        return Request.newBuilder()
+                .setResolve(ResolveRequest.newBuilder().setNamespace(namespace).setRetiredGroupId(retiredGroupId));
     }
 
     @Override

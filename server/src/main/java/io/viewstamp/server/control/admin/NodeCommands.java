@@ -1,32 +1,41 @@
 package io.viewstamp.server.control.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.DeclareLost;
+import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.rpc.NodeRpc;
 import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.GossipExchange;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drains and removes nodes. None of this needs the catalog. */
+/** Drains and removes nodes. This needs a majority of the nodes, but not the catalog. */
 final class NodeCommands {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommands.class);
+
+    /** All nodes notice a failure within this time. */
+    private static final long DETECTION_TIMEOUT_MILLIS = 20_000;
 
     private final ControlContext context;
     private final PlacementControl placement;
@@ -36,8 +45,15 @@ final class NodeCommands {
         this.placement = placement;
     }
 
+    RequestBinding createBinding(String node) {
+        return RequestBinding.newBuilder()
+                .setProcessId(context.requireMember(node).processId())
+                .setIntentVersion(placement.createIntentVersion(placement.getNodeIntentVersion(node)))
+                .build();
+    }
+
     /** Completes once no group includes {@code node} and it runs no replica. */
-    CompletableFuture<Empty> drain(String node, long deadlineNanos) {
+    CompletableFuture<Empty> drain(String node, RequestBinding binding, long deadlineNanos) {
         Member member = context.requireMember(node);
         long otherCount = context.directory().getMembers().stream()
                 .filter(other ->
@@ -51,17 +67,24 @@ final class NodeCommands {
                                 + group.members().size() + " members, but without " + node + " only " + otherCount
                                 + " nodes accept replicas; add a node first");
             }
+            if (group.members().size() == 1) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        node + " is the only member of a group; first run: viewstamp namespace resize "
+                                + Descriptors.getDisplayName(group) + " --replicas 3");
+            }
         }
         if (member.intent() == NodeIntent.ACTIVE) {
-            placement.setNodeIntent(node, NodeIntent.DRAINING);
+            placement.setNodeIntent(node, NodeIntent.DRAINING, binding.getIntentVersion());
         }
         return Futures.explainFailure(
-                context.scheduler().retry(deadlineNanos, () -> checkDrained(node)),
+                GossipExchange.pushToMajority(context, "a drain")
+                        .thenCompose(_ -> context.scheduler().retry(deadlineNanos, () -> checkDrained(node))),
                 FailureCode.OUTCOME_UNKNOWN,
                 "the drain of " + node + " continues in the background");
     }
 
-    private CompletableFuture<Empty> checkDrained(String node) {
+    private void checkNoMembership(String node) {
         if (context.requireMember(node).intent() == NodeIntent.ACTIVE) {
             throw new ControlException(FailureCode.FAILED_PRECONDITION, "the drain of " + node + " was cancelled");
         }
@@ -69,60 +92,112 @@ final class NodeCommands {
         if (groupCount > 0) {
             throw new ControlException(FailureCode.UNAVAILABLE, "it is a member of " + groupCount + " groups");
         }
-        if (!context.directory().isReachable(node)) {
+    }
+
+    private CompletableFuture<Empty> checkDrained(String node) {
+        checkNoMembership(node);
+        return surveyNode(node, "a drain").thenCompose(survey -> {
+            checkNoMembership(node);
+            if (survey.hasReplied(node)) {
+                return checkNoReplicas(node);
+            }
+            survey.requireUnreachable(node);
             return Futures.completeEmpty();
-        }
-        // A replaced replica holds its state until the new members have it.
+        });
+    }
+
+    /** A replaced replica holds its state until the new members have it. */
+    private CompletableFuture<Empty> checkNoReplicas(String node) {
         return ClusterSurvey.collect(context, List.of(node), Survey.newBuilder())
                 .thenApply(survey -> {
-                    int replicaCount = survey.getRunningReplicas(node).size();
-                    if (!survey.hasReplied(node) || replicaCount > 0) {
+                    List<Long> groupIds = survey.getRunningReplicas(node).stream()
+                            .map(ReplicaState::getGroupId)
+                            .toList();
+                    if (!survey.hasReplied(node) || !groupIds.isEmpty()) {
                         throw new ControlException(
                                 FailureCode.UNAVAILABLE,
-                                replicaCount > 0
-                                        ? "it still runs " + replicaCount + " replicas"
-                                        : "it did not report its replicas");
+                                groupIds.isEmpty()
+                                        ? "it did not report its replicas"
+                                        : "it still runs replicas of the groups " + groupIds);
                     }
                     return Empty.getDefaultInstance();
                 });
     }
 
-    CompletableFuture<Empty> resume(String node) {
-        context.requireMember(node);
-        return setIntent(node, NodeIntent.ACTIVE);
+    /** Brings this node's gossip state up to date, and asks the other nodes whether they reach {@code node}. */
+    CompletableFuture<ClusterSurvey> surveyNode(String node, String operation) {
+        return GossipExchange.pullFromMajority(
+                context, GossipExchange.createEmptySurvey().setSubjectNode(node), operation);
+    }
+
+    CompletableFuture<Empty> resume(String node, RequestBinding binding) {
+        return setIntent(node, NodeIntent.ACTIVE, binding);
     }
 
     /** Removes a drained or failed node; its groups replace it at once. */
-    CompletableFuture<Empty> remove(String node) {
-        context.requireMember(node);
-        return Futures.ignoreFailure(context.rpc().probeNode(node)).thenCompose(reply -> {
-            int groupCount = context.getGroupsOf(node).size();
-            if (reply.isPresent() && groupCount > 0) {
-                throw new ControlException(
-                        FailureCode.FAILED_PRECONDITION,
-                        "node " + node + " is alive and a member of " + groupCount
-                                + " groups; first run: viewstamp node drain " + node);
-            }
-            return setIntent(node, NodeIntent.REMOVED);
-        });
+    CompletableFuture<Empty> remove(String node, RequestBinding binding, long deadlineNanos) {
+        return context.scheduler()
+                .retry(
+                        context.scheduler().limitDeadline(deadlineNanos, DETECTION_TIMEOUT_MILLIS),
+                        () -> checkRemovable(node))
+                .thenCompose(_ -> setIntent(node, NodeIntent.REMOVED, binding));
+    }
+
+    private CompletableFuture<Empty> checkRemovable(String node) {
+        return Futures.ignoreFailure(context.rpc().probeNode(node))
+                .thenCombine(surveyNode(node, "removing a node"), (reply, survey) -> {
+                    int groupCount = context.getGroupsOf(node).size();
+                    if (groupCount > 0) {
+                        if (reply.isPresent()) {
+                            throw new ControlException(
+                                    FailureCode.FAILED_PRECONDITION,
+                                    "node " + node + " is alive and a member of " + groupCount
+                                            + " groups; first run: viewstamp node drain " + node);
+                        }
+                        survey.requireUnreachable(node);
+                    }
+                    return Empty.getDefaultInstance();
+                });
     }
 
     /**
      * Tells the other members of the node's groups that its state is gone, so that they recover without it. If this
      * node's knowledge were stale, those members could revive an epoch that has ended elsewhere; hence the survey.
      */
-    CompletableFuture<Empty> removeLost(String node, long deadlineNanos) {
-        context.requireMember(node);
-        return context.scheduler()
-                .retry(deadlineNanos, () -> confirmGroups(node))
-                .thenCompose(groups -> {
+    CompletableFuture<Empty> removeLost(String node, RequestBinding binding, long deadlineNanos) {
+        AtomicBoolean declared = new AtomicBoolean();
+        // Each attempt has its own survey, because the node may return between two attempts.
+        CompletableFuture<List<Reply>> stored = context.scheduler().retry(deadlineNanos, () -> {
+            if (placement.getNodeIntentVersion(node) == binding.getIntentVersion()
+                    && context.requireMember(node).intent() == NodeIntent.REMOVED) {
+                return completedFuture(List.of());
+            }
+            return confirmGroups(node).thenCompose(groups -> {
+                checkLossBinding(node, binding);
+                if (!declared.getAndSet(true)) {
                     LOG.warn("Declaring node {} lost in {} groups", node, groups.size());
-                    return Futures.explainFailure(
-                            context.scheduler().retry(deadlineNanos, () -> declareLost(node, groups)),
-                            FailureCode.OUTCOME_UNKNOWN,
-                            "not every member has stored the declaration");
+                }
+                return declareLost(node, groups);
+            });
+        });
+        return Futures.recover(stored, failure -> {
+                    throw declared.get()
+                            ? new ControlException(
+                                    FailureCode.OUTCOME_UNKNOWN,
+                                    "not every member has stored the declaration: "
+                                            + failure.getFailure().getMessage())
+                            : failure;
                 })
-                .thenCompose(_ -> setIntent(node, NodeIntent.REMOVED));
+                .thenCompose(_ -> setIntent(node, NodeIntent.REMOVED, binding));
+    }
+
+    private void checkLossBinding(String node, RequestBinding binding) {
+        if (context.requireMember(node).processId() != binding.getProcessId()
+                || placement.getNodeIntentVersion(node) > binding.getIntentVersion()) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "node " + node + " has restarted, or another command has changed it, since this request began");
+        }
     }
 
     /** Returns the node's groups once a majority of all nodes has confirmed their epochs and the node's failure. */
@@ -140,12 +215,7 @@ final class NodeCommands {
                         "node " + node + " is alive, so it cannot be declared lost; run: viewstamp node drain " + node);
             }
             survey.requireMajority(nodes, "declaring a node lost");
-            survey.getReplies().forEach((observer, reply) -> {
-                if (reply.getSubjectReachable()) {
-                    throw new ControlException(
-                            FailureCode.UNAVAILABLE, "node " + observer + " still considers " + node + " alive");
-                }
-            });
+            survey.requireUnreachable(node);
             for (GroupDescriptor group : groups) {
                 if (survey.getLatestEpoch(group.groupId()) > group.epoch()) {
                     throw new ControlException(
@@ -181,8 +251,8 @@ final class NodeCommands {
                                 NodeRpc.UPDATE_TIMEOUT_MILLIS));
     }
 
-    private CompletableFuture<Empty> setIntent(String node, NodeIntent intent) {
-        placement.setNodeIntent(node, intent);
-        return context.awaitGossipDurable();
+    private CompletableFuture<Empty> setIntent(String node, NodeIntent intent, RequestBinding binding) {
+        placement.setNodeIntent(node, intent, binding.getIntentVersion());
+        return GossipExchange.pushToMajority(context, "storing the change of node " + node);
     }
 }

@@ -6,7 +6,7 @@ import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.PlacementControl;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.catalog.GroupStarter;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.Capacities;
@@ -16,13 +16,15 @@ import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.rpc.NodeRpc;
 import io.viewstamp.server.control.rpc.Scheduler;
+import io.viewstamp.server.control.status.GossipExchange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -31,9 +33,15 @@ final class PlacementCommands {
     /** The end of a target can arrive by gossip before the epoch that reached it. */
     private static final long TARGET_GRACE_MILLIS = 3_000;
 
+    /** A node that is cut off from a group refuses after this long, so that the client asks another one. */
+    private static final long SERVING_TIMEOUT_MILLIS = 5_000;
+
     private final ControlContext context;
     private final PlacementControl placement;
     private final GroupStarter starter;
+
+    /** A group as its primary has just described it. */
+    record ServingGroup(GroupDescriptor descriptor, int featureLevel, long copyBytes) {}
 
     PlacementCommands(ControlContext context, PlacementControl placement, GroupStarter starter) {
         this.context = context;
@@ -41,79 +49,106 @@ final class PlacementCommands {
         this.starter = starter;
     }
 
-    CompletableFuture<Empty> resize(GroupDescriptor group, int replicaCount, long deadlineNanos) {
+    /** Confirms that {@code group} serves, and merges the gossip state of its primary, which has the current members. */
+    CompletableFuture<ServingGroup> confirmServing(GroupDescriptor group, long deadlineNanos) {
+        long groupId = group.groupId();
+        long servingDeadlineNanos = context.scheduler().limitDeadline(deadlineNanos, SERVING_TIMEOUT_MILLIS);
+        Supplier<CompletableFuture<ServingGroup>> attempt = () -> new GroupClient(context, group)
+                .confirmPrimary(servingDeadlineNanos)
+                .thenCompose(primary -> GossipExchange.pullState(
+                                context, List.of(primary), Survey.newBuilder().addGroupIds(groupId))
+                        .thenApply(survey -> {
+                            ReplicaState replica = survey.getReplicas(groupId).get(primary);
+                            if (replica == null) {
+                                throw new ControlException(
+                                        FailureCode.UNAVAILABLE, "node " + primary + " did not report its replica");
+                            }
+                            return new ServingGroup(
+                                    context.requireGroup(groupId),
+                                    replica.getInfo().getFeatureLevel(),
+                                    replica.getCopyBytes());
+                        }));
+        return Futures.explainFailure(
+                context.scheduler().retry(servingDeadlineNanos, attempt),
+                FailureCode.UNAVAILABLE,
+                "namespace " + Descriptors.getDisplayName(group) + " is not serving");
+    }
+
+    RequestBinding createBinding(ServingGroup group) {
+        long groupId = group.descriptor().groupId();
+        return RequestBinding.newBuilder()
+                .setGroupId(groupId)
+                .setIntentVersion(placement.createIntentVersion(placement.getTargetVersion(groupId)))
+                .build();
+    }
+
+    CompletableFuture<Empty> resize(ServingGroup group, int replicaCount, RequestBinding binding, long deadlineNanos) {
         // Balancing may swap a member as soon as the size is reached.
         return reconfigure(
-                group,
-                level -> chooseResizedMembers(group, replicaCount, level),
+                group.descriptor(),
+                chooseResizedMembers(group.descriptor(), replicaCount, group.featureLevel(), group.copyBytes()),
                 members -> members.size() == replicaCount,
+                binding,
                 deadlineNanos);
     }
 
-    private List<String> chooseResizedMembers(GroupDescriptor group, int replicaCount, int featureLevel) {
-        List<String> target = placement.getTargetMembers(group.groupId());
+    private List<String> chooseResizedMembers(
+            GroupDescriptor group, int replicaCount, int featureLevel, long copyBytes) {
+        List<String> target = context.directory().getTargetMembers(group.groupId());
         if (target.size() != replicaCount) {
             target = group.members().size() == replicaCount
                     ? group.members()
-                    : placement.chooseResizedMembers(group.groupId(), replicaCount, featureLevel);
+                    : placement.chooseResizedMembers(group.groupId(), replicaCount, featureLevel, copyBytes);
         }
         if (target.size() != replicaCount) {
             OutdatedNodes.requireLevel(Capacities.listCandidates(context, group.members()), featureLevel);
             Capacities.requireCandidates(
-                    context,
-                    group.members(),
-                    replicaCount - group.members().size(),
-                    context.directory().getStoredBytes(group.groupId()));
+                    context, group.members(), replicaCount - group.members().size(), copyBytes);
             throw starter.explainNodeShortage(replicaCount);
         }
         return target;
     }
 
-    CompletableFuture<Empty> move(GroupDescriptor group, List<String> nodes, long deadlineNanos) {
+    CompletableFuture<Empty> move(
+            ServingGroup serving, List<String> nodes, RequestBinding binding, long deadlineNanos) {
+        GroupDescriptor group = serving.descriptor();
         Arguments.checkMembers(context, nodes);
         List<String> added =
                 nodes.stream().filter(node -> !group.members().contains(node)).toList();
         added.forEach(this::checkReachable);
         // A repeated request must not count the room that its own move has reserved.
-        if (!placement.getTargetMembers(group.groupId()).equals(nodes)) {
-            Capacities.requireRoom(
-                    added.stream().map(context::requireMember).toList(),
-                    context.directory().getStoredBytes(group.groupId()));
+        if (!context.directory().getTargetMembers(group.groupId()).equals(nodes)) {
+            Capacities.requireRoom(added.stream().map(context::requireMember).toList(), serving.copyBytes());
         }
+        OutdatedNodes.requireLevel(added.stream().map(context::requireMember).toList(), serving.featureLevel());
         return reconfigure(
                 group,
-                level -> {
-                    OutdatedNodes.requireLevel(
-                            added.stream().map(context::requireMember).toList(), level);
-                    return nodes;
-                },
+                nodes,
                 members -> members.size() == nodes.size() && members.containsAll(nodes),
+                binding,
                 deadlineNanos);
     }
 
-    /** {@code targetSelector} receives the group's feature level. */
     private CompletableFuture<Empty> reconfigure(
             GroupDescriptor group,
-            IntFunction<List<String>> targetSelector,
+            List<String> target,
             Predicate<List<String>> isReached,
+            RequestBinding binding,
             long deadlineNanos) {
         long groupId = group.groupId();
         Scheduler scheduler = context.scheduler();
-        return confirmServing(group, deadlineNanos).thenCompose(info -> {
-            List<String> target = targetSelector.apply(info.getFeatureLevel());
-            placement.setTargetMembers(groupId, target);
-            TargetProgress progress = new TargetProgress(groupId, target, isReached);
-            // The read is the paper's CheckEpoch: it succeeds only once a quorum of the new epoch is running.
-            CompletableFuture<String> confirmed = scheduler
-                    .retry(deadlineNanos, progress::checkReached)
-                    .thenCompose(moved -> new GroupClient(context, moved).confirmPrimary(deadlineNanos));
-            return Futures.explainFailure(
-                            confirmed,
-                            FailureCode.OUTCOME_UNKNOWN,
-                            "the move of " + Descriptors.getDisplayName(group) + " to " + target
-                                    + " continues in the background")
-                    .thenApply(_ -> Empty.getDefaultInstance());
-        });
+        placement.setTargetMembers(groupId, target, binding.getIntentVersion());
+        TargetProgress progress = new TargetProgress(groupId, target, isReached);
+        // The read is the paper's CheckEpoch: it succeeds only once a quorum of the new epoch is running.
+        CompletableFuture<String> confirmed = scheduler
+                .retry(deadlineNanos, progress::checkReached)
+                .thenCompose(moved -> new GroupClient(context, moved).confirmPrimary(deadlineNanos));
+        return Futures.explainFailure(
+                        confirmed,
+                        FailureCode.OUTCOME_UNKNOWN,
+                        "the move of " + Descriptors.getDisplayName(group) + " to " + target
+                                + " continues in the background")
+                .thenApply(_ -> Empty.getDefaultInstance());
     }
 
     private final class TargetProgress {
@@ -134,12 +169,13 @@ final class PlacementCommands {
                 return completedFuture(group);
             }
             String state = "epoch " + group.epoch() + " has the members " + group.members();
-            if (placement.getTargetMembers(groupId).equals(target)) {
+            if (isReached.test(context.directory().getTargetMembers(groupId))) {
                 graceDeadlineNanos = context.scheduler().computeDeadline(TARGET_GRACE_MILLIS);
             } else if (context.scheduler().isExpired(graceDeadlineNanos)) {
                 throw new ControlException(
                         FailureCode.FAILED_PRECONDITION,
-                        "the move to " + target + " was cancelled by a node failure or another request; " + state);
+                        "the move to " + target
+                                + " was cancelled by a node failure, a lack of room or another request; " + state);
             }
             throw new ControlException(FailureCode.UNAVAILABLE, state);
         }
@@ -167,18 +203,10 @@ final class PlacementCommands {
                                         primary + " is primary, and waits for " + node + " to catch up");
                             });
                 });
-        return confirmServing(group, deadlineNanos)
-                .thenCompose(_ -> Futures.explainFailure(
-                        context.scheduler().retry(deadlineNanos, attempt),
-                        FailureCode.OUTCOME_UNKNOWN,
-                        "the transfer has not finished"));
-    }
-
-    private CompletableFuture<NamespaceInfo> confirmServing(GroupDescriptor group, long deadlineNanos) {
         return Futures.explainFailure(
-                new GroupClient(context, group).readInfo(deadlineNanos),
-                FailureCode.UNAVAILABLE,
-                "namespace " + Descriptors.getDisplayName(group) + " is not serving");
+                context.scheduler().retry(deadlineNanos, attempt),
+                FailureCode.OUTCOME_UNKNOWN,
+                "the transfer has not finished");
     }
 
     private void checkGroupMember(long groupId, String node) {

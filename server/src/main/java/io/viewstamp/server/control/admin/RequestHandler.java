@@ -13,8 +13,8 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.MoveNamespaceRequest;
-import io.viewstamp.protocol.RemoveNodeRequest;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.StatusRequest;
@@ -31,10 +31,14 @@ import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.status.GossipExchange;
 import io.viewstamp.server.control.status.StatusReporter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Validates clients' resolve and administrative requests, and dispatches them to their workflows. */
 public final class RequestHandler {
@@ -87,7 +91,9 @@ public final class RequestHandler {
         }
         return switch (request.getBodyCase()) {
             case RESOLVE ->
-                catalog.resolve(request.getResolve().getNamespace())
+                catalog.resolve(
+                                request.getResolve().getNamespace(),
+                                request.getResolve().getRetiredGroupId())
                         .thenApply(group ->
                                 Response.newBuilder().setRoute(Descriptors.createRoute(context.directory(), group)));
             case ADMIN -> dispatchAdmin(request.getAdmin()).thenApply(Response.newBuilder()::setAdmin);
@@ -110,11 +116,23 @@ public final class RequestHandler {
                 // The catalog's primary knows of every finished creation and deletion; gossip may lag.
                 Futures.recover(
                                 catalog.listNamespaces(request, deadlineNanos),
-                                _ -> completedFuture(statusReporter.listNamespaces()))
+                                _ -> statusReporter.listNamespacesOfMajority())
                         .thenApply(list ->
                                 AdminResponse.newBuilder().setNamespaces(list).build());
-            case CREATE_NAMESPACE -> respondRoute(create(request, deadlineNanos));
-            case DELETE_NAMESPACE -> respondDone(delete(request, deadlineNanos));
+            case CREATE_NAMESPACE -> {
+                checkCreation(request.getCreateNamespace());
+                yield runOnName(
+                        request,
+                        request.getCreateNamespace().getNamespace(),
+                        deadlineNanos,
+                        bound -> respondRoute(create(bound, deadlineNanos)));
+            }
+            case DELETE_NAMESPACE ->
+                runOnName(
+                        request,
+                        request.getDeleteNamespace().getNamespace(),
+                        deadlineNanos,
+                        bound -> respondDone(delete(bound, deadlineNanos)));
             case IMPORT_KEYS -> {
                 for (KeyValue keyValue : request.getImportKeys().getKeys().getKeyValuesList()) {
                     Arguments.checkRestoredRevision("mod_revision", keyValue.getModRevision());
@@ -123,42 +141,147 @@ public final class RequestHandler {
                 yield respondDone(catalog.call(request, deadlineNanos));
             }
             case FINISH_RESTORE -> respondRoute(finishRestore(request, deadlineNanos));
-            case FORCE_RECOVERY -> respondRoute(forceRecovery(request, deadlineNanos));
+            case FORCE_RECOVERY -> forceRecovery(request, deadlineNanos);
             case RESIZE_NAMESPACE -> {
                 ResizeNamespaceRequest resize = request.getResizeNamespace();
                 Arguments.checkReplicaCount(resize.getReplicaCount());
-                yield respondDone(catalog.resolveGroup(resize.getNamespace())
-                        .thenCompose(
-                                group -> placementCommands.resize(group, resize.getReplicaCount(), deadlineNanos)));
+                yield runOnGroup(
+                        request,
+                        resize.getNamespace(),
+                        deadlineNanos,
+                        (group, binding) ->
+                                placementCommands.resize(group, resize.getReplicaCount(), binding, deadlineNanos));
             }
             case MOVE_NAMESPACE -> {
                 MoveNamespaceRequest move = request.getMoveNamespace();
-                yield respondDone(catalog.resolveGroup(move.getNamespace())
-                        .thenCompose(group -> placementCommands.move(group, move.getNodesList(), deadlineNanos)));
+                yield runOnGroup(
+                        request,
+                        move.getNamespace(),
+                        deadlineNanos,
+                        (group, binding) -> placementCommands.move(group, move.getNodesList(), binding, deadlineNanos));
             }
             case TRANSFER_PRIMARY -> {
                 TransferPrimaryRequest transfer = request.getTransferPrimary();
-                yield respondDone(catalog.resolveGroup(transfer.getNamespace())
-                        .thenCompose(
-                                group -> placementCommands.transferPrimary(group, transfer.getNode(), deadlineNanos)));
+                yield runOnGroup(
+                        request,
+                        transfer.getNamespace(),
+                        deadlineNanos,
+                        (group, _) -> placementCommands.transferPrimary(
+                                group.descriptor(), transfer.getNode(), deadlineNanos));
             }
-            case DRAIN_NODE ->
-                respondDone(nodeCommands.drain(request.getDrainNode().getNode(), deadlineNanos));
-            case RESUME_NODE ->
-                respondDone(nodeCommands.resume(request.getResumeNode().getNode()));
-            case REMOVE_NODE -> {
-                RemoveNodeRequest remove = request.getRemoveNode();
-                yield respondDone(
-                        remove.getLost()
-                                ? nodeCommands.removeLost(remove.getNode(), deadlineNanos)
-                                : nodeCommands.remove(remove.getNode()));
+            case DRAIN_NODE -> {
+                String node = request.getDrainNode().getNode();
+                yield runOnNode(request, node, binding -> nodeCommands.drain(node, binding, deadlineNanos));
             }
-            case SET_BALANCER -> {
-                placement.setBalancerPaused(request.getSetBalancer().getPaused());
-                yield respondDone(context.awaitGossipDurable());
+            case RESUME_NODE -> {
+                String node = request.getResumeNode().getNode();
+                yield runOnNode(request, node, binding -> nodeCommands.resume(node, binding));
             }
+            case REMOVE_NODE -> removeNode(request, deadlineNanos);
+            case SET_BALANCER -> setBalancer(request);
             case BODY_NOT_SET -> throw Arguments.reject("the admin request has no body that this release knows");
         };
+    }
+
+    /** Runs {@code command} with the request's binding or a new one, unless the client has asked for the new one. */
+    private static CompletableFuture<AdminResponse> runBound(
+            AdminRequest request,
+            Supplier<CompletableFuture<RequestBinding>> binder,
+            Function<RequestBinding, CompletableFuture<AdminResponse>> command) {
+        if (request.hasBinding()) {
+            return command.apply(request.getBinding());
+        }
+        return binder.get()
+                .thenCompose(binding -> request.getReturnsBinding()
+                        ? completedFuture(
+                                AdminResponse.newBuilder().setBinding(binding).build())
+                        : command.apply(binding));
+    }
+
+    /** {@code command} receives the request with its binding, which the catalog checks. */
+    private CompletableFuture<AdminResponse> runOnName(
+            AdminRequest request,
+            String namespace,
+            long deadlineNanos,
+            Function<AdminRequest, CompletableFuture<AdminResponse>> command) {
+        Arguments.checkNamespace(namespace);
+        context.requireCatalog();
+        return runBound(
+                request,
+                () -> catalog.bindNamespace(namespace, deadlineNanos),
+                binding -> command.apply(request.toBuilder().setBinding(binding).build()));
+    }
+
+    private CompletableFuture<AdminResponse> runOnGroup(
+            AdminRequest request,
+            String name,
+            long deadlineNanos,
+            BiFunction<PlacementCommands.ServingGroup, RequestBinding, CompletableFuture<Empty>> command) {
+        return catalog.resolveGroup(name)
+                .thenCompose(known -> confirmCurrentGroup(known, deadlineNanos))
+                .thenCompose(group ->
+                        runBound(request, () -> completedFuture(placementCommands.createBinding(group)), binding -> {
+                            if (binding.getGroupId() != group.descriptor().groupId()) {
+                                throw new ControlException(
+                                        FailureCode.FAILED_PRECONDITION,
+                                        "namespace " + name + " was replaced after this request began");
+                            }
+                            return respondDone(command.apply(group, binding));
+                        }));
+    }
+
+    /** If {@code known} has ended, its name may have a successor that gossip has not brought yet. */
+    private CompletableFuture<PlacementCommands.ServingGroup> confirmCurrentGroup(
+            GroupDescriptor known, long deadlineNanos) {
+        return Futures.recover(placementCommands.confirmServing(known, deadlineNanos), failure -> {
+            if (failure.getCode() != FailureCode.NAMESPACE_NOT_FOUND) {
+                throw failure;
+            }
+            if (known.isCatalog()) {
+                throw new ControlException(FailureCode.UNAVAILABLE, "the catalog has just been replaced");
+            }
+            return catalog.resolve(known.namespace(), known.groupId())
+                    .thenCompose(current -> placementCommands.confirmServing(current, deadlineNanos));
+        });
+    }
+
+    private CompletableFuture<AdminResponse> runOnNode(
+            AdminRequest request, String node, Function<RequestBinding, CompletableFuture<Empty>> command) {
+        return nodeCommands
+                .surveyNode(node, "a command for a node")
+                .thenCompose(_ -> runBoundToNode(request, node, command));
+    }
+
+    private CompletableFuture<AdminResponse> runBoundToNode(
+            AdminRequest request, String node, Function<RequestBinding, CompletableFuture<Empty>> command) {
+        context.requireMember(node);
+        return runBound(
+                request,
+                () -> completedFuture(nodeCommands.createBinding(node)),
+                binding -> respondDone(command.apply(binding)));
+    }
+
+    private CompletableFuture<AdminResponse> removeNode(AdminRequest request, long deadlineNanos) {
+        String node = request.getRemoveNode().getNode();
+        if (!request.getRemoveNode().getLost()) {
+            return runOnNode(request, node, binding -> nodeCommands.remove(node, binding, deadlineNanos));
+        }
+        // The declaration requires its majority by itself.
+        return GossipExchange.pullState(context, GossipExchange.createEmptySurvey())
+                .thenCompose(_ -> runBoundToNode(
+                        request, node, binding -> nodeCommands.removeLost(node, binding, deadlineNanos)));
+    }
+
+    private CompletableFuture<AdminResponse> setBalancer(AdminRequest request) {
+        String operation = "a change of the balancer";
+        Supplier<CompletableFuture<RequestBinding>> binder = () -> completedFuture(RequestBinding.newBuilder()
+                .setIntentVersion(placement.createIntentVersion(placement.getBalancerVersion()))
+                .build());
+        return GossipExchange.pullFromMajority(context, GossipExchange.createEmptySurvey(), operation)
+                .thenCompose(_ -> runBound(request, binder, binding -> {
+                    placement.setBalancerPaused(request.getSetBalancer().getPaused(), binding.getIntentVersion());
+                    return respondDone(GossipExchange.pushToMajority(context, operation));
+                }));
     }
 
     private CompletableFuture<ClusterStatus> getStatus(StatusRequest request) {
@@ -168,23 +291,26 @@ public final class RequestHandler {
                         .thenCompose(group -> statusReporter.getStatus(group, request.getLocalOnly()));
     }
 
-    private CompletableFuture<GroupDescriptor> create(AdminRequest request, long deadlineNanos) {
-        CreateNamespaceRequest create = request.getCreateNamespace();
-        Arguments.checkNamespace(create.getNamespace());
+    private static void checkCreation(CreateNamespaceRequest create) {
         if (create.getReplicaCount() != 0) {
             Arguments.checkReplicaCount(create.getReplicaCount());
         }
         if (create.getQuotaBytes() < 0) {
             throw Arguments.reject("quota_bytes=" + create.getQuotaBytes() + " must not be negative");
         }
+        if (create.getNodesCount() > 0
+                && create.getReplicaCount() != 0
+                && create.getReplicaCount() != create.getNodesCount()) {
+            throw Arguments.reject(
+                    "nodes has " + create.getNodesCount() + " names, but replica_count=" + create.getReplicaCount());
+        }
+    }
+
+    private CompletableFuture<GroupDescriptor> create(AdminRequest request, long deadlineNanos) {
+        CreateNamespaceRequest create = request.getCreateNamespace();
         if (create.getNodesCount() > 0) {
-            if (create.getReplicaCount() != 0 && create.getReplicaCount() != create.getNodesCount()) {
-                throw Arguments.reject("nodes has " + create.getNodesCount() + " names, but replica_count="
-                        + create.getReplicaCount());
-            }
             Arguments.checkMembers(context, create.getNodesList());
         }
-        context.requireCatalog();
         // A group that is being restored has no descriptor until the catalog commits it.
         return create.getRestore()
                 ? catalog.call(request, deadlineNanos).thenApply(reply -> Descriptors.fromGroupState(reply.getGroup()))
@@ -192,9 +318,7 @@ public final class RequestHandler {
     }
 
     private CompletableFuture<Reply> delete(AdminRequest request, long deadlineNanos) {
-        String namespace = request.getDeleteNamespace().getNamespace();
-        Arguments.checkNamespace(namespace);
-        context.requireCatalog();
+
         return catalog.call(request, deadlineNanos).thenApply(reply -> {
             // The caller's next request to this node must not find the group, however slow gossip is.
             GroupDescriptor known = context.directory().findDescriptor(reply.getDeletedGroupId());
@@ -215,15 +339,25 @@ public final class RequestHandler {
         return catalog.callForGroup(request, deadlineNanos);
     }
 
-    private CompletableFuture<GroupDescriptor> forceRecovery(AdminRequest request, long deadlineNanos) {
+    private CompletableFuture<AdminResponse> forceRecovery(AdminRequest request, long deadlineNanos) {
         String namespace = request.getForceRecovery().getNamespace();
         if (namespace.equals(Descriptors.CATALOG_DISPLAY_NAME)) {
-            return catalogRecovery.recover(deadlineNanos);
+            return GossipExchange.pullState(context, GossipExchange.createEmptySurvey())
+                    .thenCompose(_ -> runBound(
+                            request,
+                            () -> completedFuture(RequestBinding.newBuilder()
+                                    .setGroupId(context.requireCatalog().groupId())
+                                    .build()),
+                            binding -> respondRoute(catalogRecovery.recover(binding.getGroupId(), deadlineNanos))));
         }
         Arguments.checkNamespace(namespace);
         return catalogRecovery
                 .recoverIfLost(deadlineNanos)
-                .thenCompose(_ -> catalog.callForGroup(request, deadlineNanos));
+                .thenCompose(_ -> runOnName(
+                        request,
+                        namespace,
+                        deadlineNanos,
+                        bound -> respondRoute(catalog.callForGroup(bound, deadlineNanos))));
     }
 
     private static CompletableFuture<AdminResponse> respondDone(CompletableFuture<?> workflow) {

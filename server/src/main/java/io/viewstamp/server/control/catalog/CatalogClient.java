@@ -6,6 +6,7 @@ import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceList;
+import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
@@ -22,6 +23,12 @@ import java.util.concurrent.CompletableFuture;
 public final class CatalogClient {
     private static final long CONTACT_TIMEOUT_MILLIS = 2_000;
 
+    /**
+     * A deletion or forced recovery that is refused after this long returns to its client, which repeats it. The node does
+     * not know whether the operator has interrupted the command.
+     */
+    private static final long REFUSAL_TIMEOUT_MILLIS = 5_000;
+
     private final ControlContext context;
 
     public CatalogClient(ControlContext context) {
@@ -30,23 +37,59 @@ public final class CatalogClient {
 
     /** Finds a namespace in gossip. An unknown name may have been created just now, so the catalog is asked. */
     public CompletableFuture<GroupDescriptor> resolve(String namespace) {
+        return resolve(namespace, 0);
+    }
+
+    /** Also asks the catalog if gossip knows no later group than {@code retiredGroupId}, which is sealed or deleted. */
+    public CompletableFuture<GroupDescriptor> resolve(String namespace, long retiredGroupId) {
         Arguments.checkNamespace(namespace);
         GroupDescriptor known = context.directory().findDescriptor(namespace);
-        if (known != null) {
+        if (known != null && known.groupId() > retiredGroupId) {
             return completedFuture(known);
         }
-        Call.Builder call =
-                Call.newBuilder().setCatalogRequest(CatalogRequest.newBuilder().setResolve(namespace));
-        CompletableFuture<Reply> reply = new GroupClient(context, context.requireCatalog())
-                .callWithRetries(
-                        context.scheduler().computeDeadline(CONTACT_TIMEOUT_MILLIS),
-                        node -> context.rpc().call(node, call, NodeRpc.QUERY_TIMEOUT_MILLIS));
         return Futures.explainFailure(
-                        reply,
+                        readRecord(
+                                CatalogRequest.newBuilder().setResolve(namespace),
+                                context.scheduler().computeDeadline(CONTACT_TIMEOUT_MILLIS)),
                         FailureCode.UNAVAILABLE,
                         "node " + context.identity().name() + " knows no namespace " + namespace
                                 + ", and the catalog is unavailable")
                 .thenApply(this::mergeDescriptor);
+    }
+
+    /** Returns a binding to the current state of {@code namespace}. */
+    public CompletableFuture<RequestBinding> bindNamespace(String namespace, long deadlineNanos) {
+        CompletableFuture<RequestBinding> binding = readRecord(
+                        CatalogRequest.newBuilder().setResolve(namespace).setBind(true),
+                        context.scheduler().limitDeadline(deadlineNanos, CONTACT_TIMEOUT_MILLIS))
+                .thenApply(reply -> reply.hasBinding()
+                        ? reply.getBinding()
+                        : RequestBinding.newBuilder()
+                                .setGroupId(reply.getGroup().getGroupId())
+                                .build());
+        return Futures.recover(binding, failure -> {
+            // A primary of an earlier release does not report the past groups of a free name.
+            if (failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND) {
+                return completedFuture(
+                        RequestBinding.newBuilder().setGroupId(Long.MAX_VALUE).build());
+            }
+            throw failure.explainIfRetryable(
+                    FailureCode.UNAVAILABLE, "nothing was changed: the catalog is not serving; see: viewstamp status");
+        });
+    }
+
+    private CompletableFuture<Reply> readRecord(CatalogRequest.Builder request, long deadlineNanos) {
+        Call.Builder call = Call.newBuilder().setCatalogRequest(request);
+        return new GroupClient(context, context.requireCatalog())
+                .callWithRetries(
+                        deadlineNanos,
+                        node -> context.rpc()
+                                .call(
+                                        node,
+                                        call,
+                                        Math.min(
+                                                NodeRpc.QUERY_TIMEOUT_MILLIS,
+                                                context.scheduler().getRemainingMillis(deadlineNanos))));
     }
 
     /** Like {@link #resolve}, but also accepts the catalog's display name. */
@@ -81,6 +124,7 @@ public final class CatalogClient {
     private final class ForwardedRequest {
         private final AdminRequest request;
         private final long deadlineNanos;
+        private final long refusalDeadlineNanos = context.scheduler().computeDeadline(REFUSAL_TIMEOUT_MILLIS);
         private boolean outcomeUnknown;
 
         ForwardedRequest(AdminRequest request, long deadlineNanos) {
@@ -97,10 +141,13 @@ public final class CatalogClient {
             long timeoutMillis =
                     Math.min(context.scheduler().getRemainingMillis(deadlineNanos), CONTACT_TIMEOUT_MILLIS);
             CompletableFuture<Reply> reply = findPrimary(context.scheduler().computeDeadline(timeoutMillis))
-                    .thenCompose(_ -> context.scheduler()
-                            .retry(
-                                    deadlineNanos,
-                                    () -> findPrimary(deadlineNanos).thenCompose(this::sendRequest)));
+                    .thenCompose(_ -> context.scheduler().retry(deadlineNanos, this::runAttempt))
+                    .thenApply(result -> {
+                        if (result.hasFailure()) {
+                            throw new ControlException(result.getFailure());
+                        }
+                        return result;
+                    });
             return Futures.recover(reply, failure -> {
                 throw failure.explainIfRetryable(
                         outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.UNAVAILABLE,
@@ -108,6 +155,24 @@ public final class CatalogClient {
                                 ? "the request has not finished, and may still take effect"
                                 : "nothing was changed");
             });
+        }
+
+        /** A reply with a failure ends the retries. */
+        private CompletableFuture<Reply> runAttempt() {
+            if (!request.hasDeleteNamespace() && !request.hasForceRecovery()) {
+                return findPrimary(deadlineNanos).thenCompose(this::sendRequest);
+            }
+            CompletableFuture<Reply> reply = findPrimary(
+                            context.scheduler().limitDeadline(deadlineNanos, REFUSAL_TIMEOUT_MILLIS))
+                    .thenCompose(this::sendRequest);
+            return Futures.recover(
+                    reply,
+                    failure -> failure.getCode() == FailureCode.UNAVAILABLE
+                                    && context.scheduler().isExpired(refusalDeadlineNanos)
+                            ? completedFuture(Reply.newBuilder()
+                                    .setFailure(failure.getFailure())
+                                    .build())
+                            : CompletableFuture.failedFuture(failure));
         }
 
         /** A read comes before each attempt, so that a catalog without a quorum causes a definite failure. */

@@ -68,6 +68,11 @@ public final class CatalogHost {
         }
     }
 
+    /** On the primary of a rebuilt catalog, returns the nodes from which it has yet to hear. */
+    public List<String> getAwaitedNodes() {
+        return primary == null ? List.of() : primary.getAwaitedNodes();
+    }
+
     public CompletableFuture<Reply> handle(CatalogRequest request) {
         if (primary != null) {
             return primary.handle(request);

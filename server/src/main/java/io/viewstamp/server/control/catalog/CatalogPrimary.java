@@ -6,10 +6,10 @@ import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
-import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.api.LocalGroups;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.Arguments;
@@ -22,6 +22,7 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.rpc.NodeRpc;
 import io.viewstamp.server.control.rpc.Scheduler;
 import io.viewstamp.server.control.status.StatusReporter;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,6 +48,9 @@ final class CatalogPrimary {
     private static final int MAX_RUNNING_REQUESTS = 4_096;
     private static final long RETRY_DELAY_MILLIS = 1_000;
 
+    /** A slow request can fail between two calls of its forwarding node, whose next call would run it again. */
+    private static final long FAILURE_RETENTION_MILLIS = 500;
+
     /** A restore whose client sends nothing for this long is aborted. */
     private static final long RESTORE_IDLE_TIMEOUT_MILLIS = 60_000;
 
@@ -54,6 +59,11 @@ final class CatalogPrimary {
     private final CatalogStore store;
     private final NamespaceLifecycle lifecycle;
     private final ForcedRecovery forcedRecovery;
+    private final NamespaceDeletion deletion;
+    private final CatalogInventory inventory;
+
+    // The recorded groups of earlier catalogs whose descriptors only gossip can supply.
+    private final Set<Long> undescribedGroupIds = new TreeSet<>();
     // By request token: a repeated request joins the running one.
     private final Map<Long, CompletableFuture<Reply>> runningRequests = new HashMap<>();
     // By name: completes when the last queued workflow has ended.
@@ -71,16 +81,22 @@ final class CatalogPrimary {
         this.store = new CatalogStore(context, localGroups, catalogId);
         this.lifecycle = new NamespaceLifecycle(context, store, starter);
         this.forcedRecovery = new ForcedRecovery(context, lifecycle, starter);
+        this.deletion = new NamespaceDeletion(context, store, lifecycle);
+        this.inventory = new CatalogInventory(context, store, lifecycle, this::finishInBackground);
     }
 
     void start() {
         runUntilSuccess(
                 () -> store.activate()
                         .thenCompose(_ -> store.announceDeletions())
+                        .thenCompose(_ -> inventory.loadProgress())
                         .thenCompose(_ -> store.scanEntries(this::resumeEntry)),
                 () -> {
                     ready = true;
                     runUntilSuccess(this::createDefaultNamespace, () -> {});
+                    if (store.isRebuilt()) {
+                        runUntilSuccess(inventory::finishInheritedWorkflows, () -> {});
+                    }
                 });
     }
 
@@ -90,12 +106,17 @@ final class CatalogPrimary {
         store.close();
     }
 
+    List<String> getAwaitedNodes() {
+        return ready ? inventory.getAwaitedNodes() : List.of();
+    }
+
     CompletableFuture<Reply> handle(CatalogRequest request) {
         if (!ready) {
             throw new ControlException(FailureCode.UNAVAILABLE, "the catalog's primary is still reading its records");
         }
         if (!request.hasRequest()) {
-            return store.read(request.getResolve()).thenApply(this::createGroupReply);
+            return store.read(request.getResolve())
+                    .thenApply(entry -> request.getBind() ? createBindingReply(entry) : createResolveReply(entry));
         }
         long token = request.getRequest().getRequestToken();
         CompletableFuture<Reply> running = runningRequests.get(token);
@@ -106,25 +127,29 @@ final class CatalogPrimary {
             throw new ControlException(
                     FailureCode.OVERLOADED, "the catalog has " + MAX_RUNNING_REQUESTS + " requests in progress");
         }
-        CompletableFuture<Reply> result = runRequest(request.getRequest(), token);
+        CompletableFuture<Reply> result = runRequest(request.getRequest());
         runningRequests.put(token, result);
-        scheduler.consume(result, _ -> runningRequests.remove(token), _ -> runningRequests.remove(token));
+        long slowDeadlineNanos = scheduler.computeDeadline(NodeRpc.UPDATE_TIMEOUT_MILLIS - FAILURE_RETENTION_MILLIS);
+        scheduler.consume(result, _ -> runningRequests.remove(token), _ -> {
+            if (scheduler.isExpired(slowDeadlineNanos)) {
+                scheduler.schedule(FAILURE_RETENTION_MILLIS, () -> runningRequests.remove(token));
+            } else {
+                runningRequests.remove(token);
+            }
+        });
         return result;
     }
 
-    private CompletableFuture<Reply> runRequest(AdminRequest request, long token) {
+    private CompletableFuture<Reply> runRequest(AdminRequest request) {
         long deadlineNanos = scheduler.computeDeadline(request.getTimeoutMillis());
         return switch (request.getBodyCase()) {
-            case LIST_NAMESPACES ->
-                completedFuture(Reply.newBuilder()
-                        .setNamespaces(new StatusReporter(context).listNamespaces())
-                        .build());
-            case CREATE_NAMESPACE -> create(request.getCreateNamespace(), token, deadlineNanos);
+            case LIST_NAMESPACES -> inventory.tryComplete().thenApply(_ -> createListReply());
+            case CREATE_NAMESPACE -> create(request, deadlineNanos);
             case DELETE_NAMESPACE ->
                 runWorkflow(
                                 request.getDeleteNamespace().getNamespace(),
                                 deadlineNanos,
-                                entry -> lifecycle.delete(entry, token, deadlineNanos))
+                                entry -> deletion.delete(entry, request, deadlineNanos))
                         .thenApply(entry -> Reply.newBuilder()
                                 .setDeletedGroupId(
                                         entry.record().hasActive()
@@ -135,7 +160,7 @@ final class CatalogPrimary {
                 runWorkflow(
                                 request.getForceRecovery().getNamespace(),
                                 deadlineNanos,
-                                entry -> forcedRecovery.recover(entry, token))
+                                entry -> forcedRecovery.recover(entry, request))
                         .thenApply(this::createGroupReply);
             case IMPORT_KEYS -> importKeys(request.getImportKeys(), deadlineNanos);
             case FINISH_RESTORE ->
@@ -148,9 +173,37 @@ final class CatalogPrimary {
         };
     }
 
-    private CompletableFuture<Reply> create(CreateNamespaceRequest request, long forwardingToken, long deadlineNanos) {
-        long token = request.getRequestToken() == 0 ? forwardingToken : request.getRequestToken();
-        return runWorkflow(request.getNamespace(), deadlineNanos, entry -> lifecycle.create(entry, request, token))
+    private Reply createListReply() {
+        undescribedGroupIds.removeIf(groupId -> context.directory().findDescriptor(groupId) != null);
+        if (!undescribedGroupIds.isEmpty()) {
+            throw new ControlException(
+                    FailureCode.UNAVAILABLE,
+                    "the descriptors of the groups " + undescribedGroupIds + " have not arrived yet");
+        }
+        return Reply.newBuilder()
+                .setNamespaces(new StatusReporter(context)
+                        .listNamespaces().toBuilder().setIncompleteReason(inventory.explainIncompleteness()))
+                .build();
+    }
+
+    private static Reply createBindingReply(Entry entry) {
+        return Reply.newBuilder()
+                .setBinding(RequestBinding.newBuilder().setGroupId(RequestHistory.getLatestGroupId(entry.record())))
+                .build();
+    }
+
+    private Reply createResolveReply(Entry entry) {
+        if (inventory.isUndetermined(entry)) {
+            throw new ControlException(FailureCode.UNAVAILABLE, inventory.explainIncompleteness());
+        }
+        return createGroupReply(entry);
+    }
+
+    private CompletableFuture<Reply> create(AdminRequest request, long deadlineNanos) {
+        return runWorkflow(
+                        request.getCreateNamespace().getNamespace(),
+                        deadlineNanos,
+                        entry -> lifecycle.create(entry, request))
                 .thenApply(entry -> {
                     if (entry.record().hasActive()) {
                         return createGroupReply(entry);
@@ -169,6 +222,9 @@ final class CatalogPrimary {
                 || !(request.getNamespace().isEmpty() || request.getNamespace().equals(restore.namespace()))) {
             throw NamespaceLifecycle.createNoRestoreFailure(groupId);
         }
+        if (request.getAbort()) {
+            return abortRestore(groupId, restore).thenApply(_ -> createDoneReply());
+        }
         refreshRestore(groupId, restore.namespace(), restore.members());
         CompletableFuture<CommandResult> result = new GroupClient(context, groupId, restore.members())
                 .write(Command.newBuilder().setImportKeys(request.getKeys()), deadlineNanos);
@@ -178,14 +234,13 @@ final class CatalogPrimary {
 
     /** Finishes an init whose caller is gone. A default namespace that an operator has deleted stays deleted. */
     private CompletableFuture<Entry> createDefaultNamespace() {
-        CreateNamespaceRequest request = ClusterInitializer.createDefaultNamespaceRequest(
-                        context.directory().getClusterId())
-                .getCreateNamespace();
-        return enqueueWorkflow(request.getNamespace(), entry -> {
+        AdminRequest request = ClusterInitializer.createDefaultNamespaceRequest(
+                context.directory().getClusterId());
+        return enqueueWorkflow(request.getCreateNamespace().getNamespace(), entry -> {
             NamespaceRecord record = entry.record();
-            return store.isRebuilt() || record.hasActive() || record.getSealedRevision() > 0
+            return store.isRebuilt() || RequestHistory.getLatestGroupId(record) > 0
                     ? completedFuture(entry)
-                    : lifecycle.create(entry, request, request.getRequestToken());
+                    : lifecycle.create(entry, request);
         });
     }
 
@@ -207,14 +262,16 @@ final class CatalogPrimary {
     /** Queues a request's workflow. If it fails half way, the rest is finished or aborted in the background. */
     private CompletableFuture<Entry> runWorkflow(
             String namespace, long deadlineNanos, Function<Entry, CompletableFuture<Entry>> workflow) {
-        CompletableFuture<Entry> result = enqueueWorkflow(namespace, entry -> {
-            if (scheduler.isExpired(deadlineNanos)) {
-                throw new ControlException(
-                        FailureCode.UNAVAILABLE,
-                        "an earlier request for namespace " + namespace + " was still running");
-            }
-            return workflow.apply(entry);
-        });
+        CompletableFuture<Entry> result = inventory
+                .requireDetermined(namespace)
+                .thenCompose(_ -> enqueueWorkflow(namespace, entry -> {
+                    if (scheduler.isExpired(deadlineNanos)) {
+                        throw new ControlException(
+                                FailureCode.UNAVAILABLE,
+                                "an earlier request for namespace " + namespace + " was still running");
+                    }
+                    return workflow.apply(entry);
+                }));
         return Futures.recover(result, failure -> {
             if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
                 scheduler.schedule(RETRY_DELAY_MILLIS, () -> finishInBackground(namespace));
@@ -250,6 +307,8 @@ final class CatalogPrimary {
         if (record.getActive().getMembersCount() > 0
                 && context.directory().findDescriptor(record.getActive().getGroupId()) == null) {
             lifecycle.publishActiveGroup(entry);
+        } else if (record.hasActive() && store.isInherited(record.getActive().getGroupId())) {
+            undescribedGroupIds.add(record.getActive().getGroupId());
         }
         trackRestore(entry);
         if (NamespaceLifecycle.isUnfinished(record)) {
@@ -260,7 +319,7 @@ final class CatalogPrimary {
     private void finishInBackground(String namespace) {
         if (unfinishedNames.add(namespace)) {
             runUntilSuccess(
-                    () -> enqueueWorkflow(namespace, lifecycle::finishWorkflow),
+                    () -> enqueueWorkflow(namespace, deletion::finishWorkflow),
                     () -> unfinishedNames.remove(namespace));
         }
     }
@@ -288,13 +347,15 @@ final class CatalogPrimary {
                     scheduler.getRemainingMillis(restore.idleDeadlineNanos()), () -> abortRestoreWhenIdle(groupId));
             return;
         }
-        runUntilSuccess(
-                () -> enqueueWorkflow(
-                        restore.namespace(),
-                        entry -> entry.record().getPending().getGroupId() == groupId
-                                ? lifecycle.abortPendingGroup(entry)
-                                : completedFuture(entry)),
-                () -> restoresByGroupId.remove(groupId));
+        runUntilSuccess(() -> abortRestore(groupId, restore), () -> restoresByGroupId.remove(groupId));
+    }
+
+    private CompletableFuture<Entry> abortRestore(long groupId, Restore restore) {
+        return enqueueWorkflow(
+                restore.namespace(),
+                entry -> entry.record().getPending().getGroupId() == groupId
+                        ? lifecycle.abortPendingGroup(entry)
+                        : completedFuture(entry));
     }
 
     private <T> void runUntilSuccess(Supplier<CompletableFuture<T>> task, Runnable onSuccess) {

@@ -3,6 +3,7 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.control.cluster.ControlContext;
@@ -39,7 +40,7 @@ public final class CatalogRecovery {
         return ClusterSurvey.collect(context, List.of(catalog.groupId())).thenCompose(survey -> {
             GroupHealth health = new GroupHealth(context, catalog, survey);
             if (health.isLost()) {
-                return recover(deadlineNanos);
+                return recover(catalog.groupId(), deadlineNanos);
             }
             NamespaceStatus status = health.describe();
             if (!status.getRemedy().isEmpty()) {
@@ -52,11 +53,18 @@ public final class CatalogRecovery {
         });
     }
 
-    public CompletableFuture<GroupDescriptor> recover(long deadlineNanos) {
-        GroupDescriptor oldCatalog = context.requireCatalog();
-        int generation = GroupIds.getGeneration(oldCatalog.groupId()) + 1;
-        return ForcedRecovery.checkNotServing(context, oldCatalog)
-                .thenCompose(_ -> context.scheduler().retry(deadlineNanos, () -> chooseCatalog(generation)))
+    /** Replaces the catalog {@code catalogId}, unless that has happened already. */
+    public CompletableFuture<GroupDescriptor> recover(long catalogId, long deadlineNanos) {
+        int generation = GroupIds.getGeneration(catalogId) + 1;
+        if (!context.isCatalogChosen(generation - 1)) {
+            throw new ControlException(
+                    FailureCode.UNAVAILABLE,
+                    "node " + context.identity().name() + " does not know catalog " + catalogId + " yet");
+        }
+        CompletableFuture<Empty> checked = context.isCatalogChosen(generation)
+                ? Futures.completeEmpty()
+                : ForcedRecovery.checkNotServing(context, context.requireCatalog());
+        return checked.thenCompose(_ -> context.scheduler().retry(deadlineNanos, () -> chooseCatalog(generation)))
                 .thenCompose(catalog -> Futures.explainFailure(
                                 new GroupClient(context, catalog).confirmPrimary(deadlineNanos),
                                 FailureCode.OUTCOME_UNKNOWN,
@@ -65,16 +73,20 @@ public final class CatalogRecovery {
     }
 
     private CompletableFuture<GroupDescriptor> chooseCatalog(int generation) {
+        GroupDescriptor catalog = context.requireCatalog();
         if (context.isCatalogChosen(generation)) {
-            return completedFuture(context.requireCatalog());
+            return completedFuture(catalog);
         }
-        return ClusterSurvey.collect(context, List.of(context.requireCatalog().groupId()))
-                .thenCompose(survey -> proposer.runBallot(
-                        generation,
-                        context.directory().getClusterId(),
-                        survey.requireMajority(context.getNodeNames(), "forced recovery of the catalog"),
-                        () -> starter.chooseMembers(
-                                GroupDescriptor.CATALOG_NAMESPACE, starter.getDefaultReplicaCount())))
+        return ClusterSurvey.collect(context, List.of(catalog.groupId()))
+                .thenCompose(survey -> {
+                    ForcedRecovery.checkNoPrimary(catalog, survey);
+                    int replicaCount = Math.max(starter.getDefaultReplicaCount(), starter.getReplacementSize(catalog));
+                    return proposer.runBallot(
+                            generation,
+                            context.directory().getClusterId(),
+                            survey.requireMajority(context.getNodeNames(), "forced recovery of the catalog"),
+                            () -> starter.chooseMembers(GroupDescriptor.CATALOG_NAMESPACE, replicaCount, 0));
+                })
                 .thenApply(_ -> context.requireCatalog());
     }
 }

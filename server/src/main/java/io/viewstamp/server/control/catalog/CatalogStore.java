@@ -11,6 +11,7 @@ import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -41,6 +42,8 @@ final class CatalogStore {
     // One key for each aborted, deleted or replaced group, so that a later primary can repeat the announcement.
     private static final String DELETED_GROUP_PREFIX = "deleted-group/";
     private static final ByteString NEXT_GROUP_ID_KEY = ByteString.copyFromUtf8("next-group-id");
+    // Present once a rebuilt catalog has a record for every group of the earlier ones.
+    private static final ByteString INVENTORY_KEY = ByteString.copyFromUtf8("inventory-complete");
     private static final int GROUP_ID_BLOCK_SIZE = 64;
     private static final int SCAN_PAGE_SIZE = 1_000;
 
@@ -78,27 +81,56 @@ final class CatalogStore {
                         ActivateRequest.newBuilder().setStartRevision(1).setQuotaBytes(Limits.DEFAULT_QUOTA_BYTES)));
     }
 
-    CompletableFuture<Entry> read(String namespace) {
-        return readKey(createNamespaceKey(namespace))
-                .thenApply(found -> found.map(CatalogStore::parseEntry).orElseGet(() -> createAbsentEntry(namespace)));
+    CompletableFuture<Boolean> isInventoryComplete() {
+        return isRebuilt() ? readKey(INVENTORY_KEY).thenApply(Optional::isPresent) : completedFuture(true);
     }
 
-    /** A rebuilt catalog starts empty, and takes the groups of earlier catalogs from gossip when it first needs them. */
-    private Entry createAbsentEntry(String namespace) {
-        NamespaceRecord.Builder record = NamespaceRecord.newBuilder();
-        GroupDescriptor inherited = context.directory().findDescriptor(namespace);
-        if (inherited != null && inherited.groupId() < GroupIds.getFirstNamespaceId(catalogId)) {
+    CompletableFuture<CommandResult> markInventoryComplete() {
+        return write(Command.newBuilder().setPut(PutRequest.newBuilder().setKey(INVENTORY_KEY)));
+    }
+
+    /** Returns true for a namespace's group that an earlier catalog has created. */
+    boolean isInherited(long groupId) {
+        return groupId < GroupIds.getFirstNamespaceId(catalogId);
+    }
+
+    CompletableFuture<Entry> read(String namespace) {
+        return readKey(createNamespaceKey(namespace))
+                .thenApply(found -> found.map(CatalogStore::parseEntry)
+                        .orElseGet(() -> new Entry(namespace, NamespaceRecord.getDefaultInstance(), 0)))
+                .thenApply(this::inheritGroup);
+    }
+
+    /** Only gossip knows what earlier catalogs have decided, and a returning node can add to that at any time. */
+    private Entry inheritGroup(Entry entry) {
+        NamespaceRecord.Builder record = entry.record().toBuilder();
+        GroupDescriptor recorded =
+                context.directory().findDescriptor(record.getActive().getGroupId());
+        if (recorded != null
+                && recorded.deleted()
+                && isInherited(recorded.groupId())
+                && !record.getActive().hasSeal()) {
+            record.clearActive();
+        }
+        GroupDescriptor inherited = context.directory().findDescriptor(entry.namespace());
+        if (!record.hasActive() && inherited != null && isInherited(inherited.groupId())) {
             record.getActiveBuilder().setGroupId(inherited.groupId()).setActivated(true);
         }
-        return new Entry(namespace, record.build(), 0);
+        return new Entry(entry.namespace(), record.build(), entry.revision());
     }
 
     /** Replaces {@code expected}; once that commits, announces the deletion of each group that the record drops. */
     CompletableFuture<Entry> update(Entry expected, NamespaceRecord.Builder update) {
+        return update(expected, update, List.of());
+    }
+
+    /** Also deletes the groups {@code deletedIds}. */
+    CompletableFuture<Entry> update(Entry expected, NamespaceRecord.Builder update, List<Long> deletedIds) {
         NamespaceRecord record = update.setFormatVersion(Formats.VERSION).build();
         String namespace = expected.namespace();
         List<Long> droppedIds = new ArrayList<>(getGroupIds(expected.record()));
         droppedIds.removeAll(getGroupIds(record));
+        droppedIds.addAll(deletedIds);
         TxnRequest.Builder txn =
                 createCompareAndSet(createNamespaceKey(namespace), expected.revision(), record.toByteString());
         for (long groupId : droppedIds) {
@@ -158,7 +190,7 @@ final class CatalogStore {
                         keyValue.getValue().toStringUtf8()));
     }
 
-    private void announceDeletion(long groupId, String namespace) {
+    void announceDeletion(long groupId, String namespace) {
         GroupDescriptor known = context.directory().findDescriptor(groupId);
         if (known == null || !known.deleted()) {
             context.directory()

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.NamespaceNames;
+import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlException;
@@ -47,6 +48,7 @@ public final class ClusterInitializer {
     /** Returns the request that creates the default namespace, which the catalog's primary also issues by itself. */
     static AdminRequest createDefaultNamespaceRequest(long clusterId) {
         return AdminRequest.newBuilder()
+                .setBinding(RequestBinding.getDefaultInstance())
                 .setCreateNamespace(CreateNamespaceRequest.newBuilder()
                         .setNamespace(NamespaceNames.DEFAULT)
                         .setRequestToken(clusterId))

@@ -1,7 +1,7 @@
 package io.viewstamp.server.control.catalog;
 
 import io.viewstamp.management.GroupDescriptor;
-import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
@@ -42,14 +42,20 @@ final class ForcedRecovery {
     private static final long PAGE_TIMEOUT_MILLIS = 20_000;
 
     /** Keeps new revisions above the lost ones even if the wall clock is behind the old group's revisions. */
-    private static final long LOST_REVISION_MARGIN = 1_000_000;
+    static final long LOST_REVISION_MARGIN = 1_000_000;
 
     private final ControlContext context;
     private final NamespaceLifecycle lifecycle;
     private final GroupStarter starter;
 
     /** @param info describes the committed part of the log only */
-    private record Survivor(String node, long epoch, long lastNormalView, long opNumber, NamespaceInfo info) {}
+    private record Survivor(
+            String node, long epoch, long lastNormalView, long opNumber, NamespaceInfo info, long copyBytes) {
+        /** The size is an estimate, which can change without any write. */
+        Survivor clearSize() {
+            return new Survivor(node, epoch, lastNormalView, opNumber, info, 0);
+        }
+    }
 
     ForcedRecovery(ControlContext context, NamespaceLifecycle lifecycle, GroupStarter starter) {
         this.context = context;
@@ -69,6 +75,15 @@ final class ForcedRecovery {
                 });
     }
 
+    /** Fails if a replica in {@code survey} is the group's serving primary. */
+    static void checkNoPrimary(GroupDescriptor group, ClusterSurvey survey) {
+        survey.getReplicas(group.groupId()).forEach((node, replica) -> {
+            if (replica.getServing()) {
+                throw createServingFailure(group, node);
+            }
+        });
+    }
+
     private static ControlException createServingFailure(GroupDescriptor group, String primary) {
         return new ControlException(
                 FailureCode.FAILED_PRECONDITION,
@@ -76,13 +91,20 @@ final class ForcedRecovery {
                         + "; forced recovery is only for a group that cannot recover");
     }
 
-    CompletableFuture<Entry> recover(Entry entry, long requestToken) {
+    CompletableFuture<Entry> recover(Entry entry, AdminRequest request) {
+        long requestToken = request.getRequestToken();
         if (!entry.record().hasActive()) {
             throw NamespaceLifecycle.createNotFoundFailure(entry.namespace());
         }
         if (entry.record().getActive().getRequestToken() == requestToken) {
             return lifecycle.finishActivation(entry);
         }
+        if (RequestHistory.findRequest(entry.record(), requestToken).isPresent()) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "namespace " + entry.namespace() + " was recovered by this request, and has been replaced since");
+        }
+        RequestHistory.checkBinding(entry, request, FailureCode.FAILED_PRECONDITION);
         GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
         return checkNotServing(context, oldGroup)
                 .thenCompose(_ -> findSurvivor(oldGroup))
@@ -97,11 +119,17 @@ final class ForcedRecovery {
                     return lifecycle
                             .startPendingGroup(
                                     entry,
-                                    chooseMembers(oldGroup),
+                                    starter.chooseMembers(
+                                            entry.namespace(),
+                                            starter.getReplacementSize(oldGroup),
+                                            survivor.map(Survivor::copyBytes).orElse(0L)),
                                     requestToken,
                                     quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
-                            .thenCompose(started ->
-                                    lifecycle.abortOnFailure(started, copySurvivor(oldGroup, survivor, started)))
+                            .thenCompose(started -> lifecycle.abortOnFailure(
+                                    started,
+                                    lifecycle
+                                            .awaitLocksAtInitialLevel(started, grantDelayMillis)
+                                            .thenCompose(_ -> copySurvivor(oldGroup, survivor, started))))
                             .thenCompose(filled -> {
                                 LOG.warn(
                                         "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
@@ -118,25 +146,11 @@ final class ForcedRecovery {
                 });
     }
 
-    /** A group of 5 shrinks to 3 if fewer than 5 nodes are left. */
-    private List<String> chooseMembers(GroupDescriptor oldGroup) {
-        long aliveCount = context.directory().getMembers().stream()
-                .filter(member -> member.intent() == NodeIntent.ACTIVE
-                        && context.directory().isReachable(member.name()))
-                .count();
-        int oldSize = oldGroup.members().size();
-        return starter.chooseMembers(oldGroup.namespace(), aliveCount < oldSize ? Math.min(oldSize, 3) : oldSize);
-    }
-
     /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
     private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
         return ClusterSurvey.collect(context, List.of(group.groupId())).thenApply(survey -> {
             Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
-            replicas.forEach((node, replica) -> {
-                if (replica.getServing()) {
-                    throw createServingFailure(group, node);
-                }
-            });
+            checkNoPrimary(group, survey);
             List<Survivor> survivors = new ArrayList<>();
             for (String node : SurvivingLogs.rankNodes(replicas)) {
                 ReplicaState replica = Objects.requireNonNull(replicas.get(node));
@@ -150,7 +164,8 @@ final class ForcedRecovery {
                         replica.getEpoch(),
                         replica.getLastNormalView(),
                         replica.getOpNumber(),
-                        replica.getInfo()));
+                        replica.getInfo(),
+                        replica.getCopyBytes()));
             }
             List<String> unresponsiveMembers = group.members().stream()
                     .filter(node ->
@@ -177,7 +192,7 @@ final class ForcedRecovery {
                 .orElseGet(Futures::completeEmpty)
                 .thenCompose(_ -> findSurvivor(oldGroup))
                 .thenApply(latest -> {
-                    if (!latest.equals(survivor)) {
+                    if (!latest.map(Survivor::clearSize).equals(survivor.map(Survivor::clearSize))) {
                         throw new ControlException(
                                 FailureCode.UNAVAILABLE,
                                 "the replicas of namespace " + oldGroup.namespace() + " changed during the copy");

@@ -1,5 +1,8 @@
 package io.viewstamp.server.control.catalog;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.Empty;
@@ -17,11 +20,15 @@ import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.ControlProto.StartGroup;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.rpc.NodeRpc;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Starts the initial members of a new group. Only this workflow ever starts a replica in STARTUP mode. */
 public final class GroupStarter {
+    /** Gossip reports the room that a deletion has freed within this time. */
+    private static final long CAPACITY_DELAY_MILLIS = 2_000;
+
     private final ControlContext context;
     private final LocalGroups localGroups;
 
@@ -38,9 +45,42 @@ public final class GroupStarter {
                 : 3;
     }
 
-    /** Places a group. The failure is retryable if the cluster has enough nodes, but some are down. */
-    List<String> chooseMembers(String namespace, int replicaCount) {
-        List<String> members = context.directory().chooseMembers(namespace, replicaCount);
+    /** Returns the size of the group that replaces {@code group}. A group of 5 shrinks to 3 if fewer than 5 nodes are left. */
+    int getReplacementSize(GroupDescriptor group) {
+        int size = group.members().size();
+        return Capacities.listCandidates(context, List.of()).size() < size ? Math.min(size, 3) : size;
+    }
+
+    /** Like {@link #chooseMembers}, but fails with QUOTA_EXCEEDED if the replicas clearly do not fit. */
+    CompletableFuture<List<String>> chooseMembersWithRoom(String namespace, int replicaCount, long replicaBytes) {
+        if (replicaBytes <= computeAttainableBytes(replicaCount)) {
+            return completedFuture(chooseMembers(namespace, replicaCount, replicaBytes));
+        }
+        return context.scheduler().sleep(CAPACITY_DELAY_MILLIS).thenApply(_ -> {
+            // Both the size of a future replica and the gossiped room may be off by an eighth.
+            Capacities.requireCandidates(context, List.of(), replicaCount, replicaBytes - replicaBytes / 4);
+            return chooseMembers(namespace, replicaCount, replicaBytes);
+        });
+    }
+
+    /** Returns the size of the largest replica for which {@code replicaCount} nodes have room. */
+    private long computeAttainableBytes(int replicaCount) {
+        return Capacities.listCandidates(context, List.of()).stream()
+                .map(node -> Math.max(0, node.freeBytes() - 1))
+                .sorted(Comparator.reverseOrder())
+                .skip(replicaCount - 1L)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /**
+     * Places a group on nodes with room for {@code replicaBytes}, or else on those with the most room. The failure is
+     * retryable if the cluster has enough nodes, but some are down.
+     */
+    List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
+        List<String> members = context.directory()
+                .chooseMembers(
+                        namespace, replicaCount, Math.clamp(replicaBytes, 0, computeAttainableBytes(replicaCount)));
         if (members.size() < replicaCount) {
             Capacities.requireCandidates(context, List.of(), replicaCount, 0);
             throw explainNodeShortage(replicaCount);

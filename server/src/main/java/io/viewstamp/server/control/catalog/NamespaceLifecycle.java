@@ -4,15 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.ActivateRequest;
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.Limits;
-import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
@@ -22,14 +23,13 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.ActiveGroup;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.Futures;
-import io.viewstamp.server.control.rpc.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The steps that create and delete namespaces. They run on the catalog's primary, one workflow per name at a time.
+ * The steps that create and restore namespaces. They run on the catalog's primary, one workflow per name at a time.
  *
  * <p>A group is first recorded as pending. One compare-and-set then either makes it the active group (ACTIVE) or drops
  * it (ABORTED). It serves only after an activation, which is sent only after ACTIVE has committed, so an aborted group
@@ -44,8 +44,8 @@ final class NamespaceLifecycle {
     /** The wait for grants is longer by this fraction, which covers the drift between clocks. */
     private static final int CLOCK_DRIFT_DIVISOR = 20;
 
-    /** A change of the catalog's primary repeats at most this much of the wait for grants. */
-    private static final long WAIT_STEP_MILLIS = 500;
+    /** About the heap that a key takes beyond its own bytes and those of its value. */
+    private static final long KEY_OVERHEAD_BYTES = 100;
 
     private final ControlContext context;
     private final CatalogStore store;
@@ -65,18 +65,16 @@ final class NamespaceLifecycle {
                                 || record.getActive().getDeleting()));
     }
 
-    /** Finishes or aborts an interrupted workflow. */
-    CompletableFuture<Entry> finishWorkflow(Entry entry) {
-        return abortInterruptedStart(entry).thenCompose(this::finishActivation).thenCompose(this::finishDeletion);
-    }
-
     /** Makes one attempt at a creation. For a restore, the result has a pending group that accepts imports. */
-    CompletableFuture<Entry> create(Entry entry, CreateNamespaceRequest request, long requestToken) {
+    CompletableFuture<Entry> create(Entry entry, AdminRequest adminRequest) {
+        CreateNamespaceRequest request = adminRequest.getCreateNamespace();
+        long requestToken = request.getRequestToken() == 0 ? adminRequest.getRequestToken() : request.getRequestToken();
         NamespaceRecord record = entry.record();
-        if (record.getSealedRequestToken() == requestToken) {
+        if (RequestHistory.findRequest(record, requestToken).isPresent()) {
             throw new ControlException(
                     FailureCode.NAMESPACE_NOT_FOUND,
-                    "namespace " + entry.namespace() + " was created by this request, and has been deleted since");
+                    "namespace " + entry.namespace()
+                            + " was created by this request, and has been deleted or replaced since");
         }
         if (record.hasActive()) {
             if (record.getActive().getRequestToken() == requestToken) {
@@ -97,23 +95,28 @@ final class NamespaceLifecycle {
                             + " is being restored; to cancel that, run: viewstamp namespace delete "
                             + entry.namespace());
         }
-        List<String> members = request.getNodesCount() > 0
-                ? request.getNodesList()
-                : starter.chooseMembers(
+        RequestHistory.checkBinding(entry, adminRequest, FailureCode.ALREADY_EXISTS);
+        CompletableFuture<List<String>> chosen = request.getNodesCount() > 0
+                ? completedFuture(request.getNodesList())
+                : starter.chooseMembersWithRoom(
                         entry.namespace(),
-                        request.getReplicaCount() == 0 ? starter.getDefaultReplicaCount() : request.getReplicaCount());
+                        request.getReplicaCount() == 0 ? starter.getDefaultReplicaCount() : request.getReplicaCount(),
+                        request.getRestoredBytes() + KEY_OVERHEAD_BYTES * request.getRestoredKeyCount());
         long quotaBytes = request.getQuotaBytes() == 0 ? Limits.DEFAULT_QUOTA_BYTES : request.getQuotaBytes();
-        return startPendingGroup(entry, members, requestToken, quotaBytes).thenCompose(started -> {
-            if (request.getRestore()) {
-                NamespaceRecord.Builder update = started.record().toBuilder();
-                update.getPendingBuilder().setImporting(true);
-                return store.update(started, update);
-            }
-            // A watch of the sealed group resumes at the revision after the sealed one, which must be compacted.
-            long startRevision = record.getSealedRevision() == 0 ? 1 : record.getSealedRevision() + 2;
-            // A rebuilt catalog lacks the sealed revisions.
-            return commitActive(started, store.isRebuilt() ? computeStartRevision(started, 0) : startRevision, 0);
-        });
+        return chosen.thenCompose(members -> startPendingGroup(entry, members, requestToken, quotaBytes))
+                .thenCompose(started -> {
+                    if (request.getRestore()) {
+                        NamespaceRecord.Builder update = started.record().toBuilder();
+                        update.getPendingBuilder().setImporting(true);
+                        return store.update(started, update);
+                    }
+                    // A watch of the sealed group resumes at the revision after the sealed one, which must be
+                    // compacted.
+                    long startRevision = record.getSealedRevision() == 0 ? 1 : record.getSealedRevision() + 2;
+                    // A rebuilt catalog lacks the sealed revisions.
+                    return commitActive(
+                            started, store.isRebuilt() ? computeStartRevision(started, 0) : startRevision, 0);
+                });
     }
 
     /** Activates a restored group. */
@@ -122,17 +125,39 @@ final class NamespaceLifecycle {
         if (record.getActive().getGroupId() == request.getGroupId()) {
             return finishActivation(entry);
         }
-        if (record.getPending().getGroupId() != request.getGroupId()
+        if (record.hasActive()
+                || record.getPending().getGroupId() != request.getGroupId()
                 || !record.getPending().getImporting()) {
             throw createNoRestoreFailure(request.getGroupId());
         }
         // A deletion has waited for the leaders of all earlier groups of this name in this cluster, and for no others.
         BackupSource source = request.getSource();
         boolean isSourceSealed = record.getSealedRevision() > 0
+                && !record.getSealEstimated()
                 && source.getClusterId() == context.directory().getClusterId()
                 && source.getNamespace().equals(entry.namespace());
         long grantDelayMillis = isSourceSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis());
-        return commitActive(entry, computeStartRevision(entry, request.getBackupRevision()), grantDelayMillis);
+        return awaitLocksAtInitialLevel(entry, grantDelayMillis)
+                .thenCompose(_ -> commitActive(
+                        entry, computeStartRevision(entry, request.getBackupRevision()), grantDelayMillis));
+    }
+
+    /** A group of feature level 1 accepts locks during its grant delay, so it must not be activated before that ends. */
+    CompletableFuture<Empty> awaitLocksAtInitialLevel(Entry entry, long grantDelayMillis) {
+        if (grantDelayMillis == 0
+                || context.getNodeNames().stream()
+                        .allMatch(node -> context.requireMember(node).featureLevel() > FeatureLevel.INITIAL)) {
+            return Futures.completeEmpty();
+        }
+        LOG.warn(
+                "Namespace {} starts in {} ms, once earlier locks have expired, because a node has feature level 1",
+                entry.namespace(),
+                addClockDrift(grantDelayMillis));
+        return context.scheduler().sleep(addClockDrift(grantDelayMillis));
+    }
+
+    static long addClockDrift(long waitMillis) {
+        return waitMillis + waitMillis / CLOCK_DRIFT_DIVISOR;
     }
 
     /** Returns the grant delay after an unsealed group that reported {@code successorDelayMillis}, or 0 for nothing. */
@@ -144,33 +169,6 @@ final class NamespaceLifecycle {
         return new ControlException(
                 FailureCode.FAILED_PRECONDITION,
                 "group_id=" + groupId + " has no restore in progress; it has finished, been cancelled or timed out");
-    }
-
-    /** Completes once the name is free. */
-    CompletableFuture<Entry> delete(Entry entry, long requestToken, long deadlineNanos) {
-        NamespaceRecord record = entry.record();
-        NamespaceRecord.Builder update = record.toBuilder().clearPending().setDeletionToken(requestToken);
-        if (record.getDeletionToken() == requestToken || record.getActive().getDeleting()) {
-            return finishWorkflow(entry);
-        }
-        if (!record.hasActive()) {
-            if (record.getPending().getImporting()) {
-                return store.update(entry, update);
-            }
-            throw createNotFoundFailure(entry.namespace());
-        }
-        update.setDeletionGroupId(record.getActive().getGroupId())
-                .getActiveBuilder()
-                .setDeleting(true);
-        // A deletion that cannot seal is not recorded, so it cannot take effect long after its caller's timeout.
-        CompletableFuture<String> primary = createClient(entry)
-                .confirmPrimary(context.scheduler().limitDeadline(deadlineNanos, GROUP_TIMEOUT_MILLIS));
-        return Futures.explainFailure(
-                        primary,
-                        FailureCode.UNAVAILABLE,
-                        "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status")
-                .thenCompose(_ -> store.update(entry, update))
-                .thenCompose(this::finishWorkflow);
     }
 
     static ControlException createNotFoundFailure(String namespace) {
@@ -204,8 +202,17 @@ final class NamespaceLifecycle {
                 }));
     }
 
+    /** The creation of an importing group has succeeded, so it must not run again; any other may be retried. */
+    static NamespaceRecord.Builder dropPendingGroup(NamespaceRecord record) {
+        PendingGroup pending = record.getPending();
+        NamespaceRecord.Builder update = pending.getImporting()
+                ? RequestHistory.addRequest(record, pending.getRequestToken(), pending.getGroupId())
+                : record.toBuilder();
+        return update.clearPending();
+    }
+
     CompletableFuture<Entry> abortPendingGroup(Entry entry) {
-        return store.update(entry, entry.record().toBuilder().clearPending()).thenApply(aborted -> {
+        return store.update(entry, dropPendingGroup(entry.record())).thenApply(aborted -> {
             LOG.info(
                     "Aborted group {} of namespace {}",
                     entry.record().getPending().getGroupId(),
@@ -233,8 +240,9 @@ final class NamespaceLifecycle {
                         .setStartRevision(startRevision)
                         .setGrantDelayMillis(grantDelayMillis)
                         .setQuotaBytes(pending.getQuotaBytes()));
-        return store.update(entry, entry.record().toBuilder().clearPending().setActive(active))
-                .thenCompose(this::finishActivation);
+        NamespaceRecord.Builder update =
+                entry.record().hasActive() ? RequestHistory.addReplacement(entry.record()) : entry.record().toBuilder();
+        return store.update(entry, update.clearPending().setActive(active)).thenCompose(this::finishActivation);
     }
 
     /** Publishes the active group's first epoch, unless gossip knows the group, and returns its latest descriptor. */
@@ -258,7 +266,10 @@ final class NamespaceLifecycle {
         if (!entry.record().hasActive() || active.getActivated()) {
             return completedFuture(entry);
         }
-        return writeToGroup(entry, Command.newBuilder().setActivate(active.getActivation()), "activated")
+        return Futures.explainFailure(
+                        Futures.invoke(() -> writeActivation(entry)),
+                        FailureCode.OUTCOME_UNKNOWN,
+                        "namespace " + entry.namespace() + " will be activated once its group serves")
                 .thenCompose(_ -> {
                     LOG.info(
                             "Activated group {} of namespace {} on {}",
@@ -272,81 +283,20 @@ final class NamespaceLifecycle {
                 });
     }
 
-    private CompletableFuture<Entry> abortInterruptedStart(Entry entry) {
+    CompletableFuture<Entry> abortInterruptedStart(Entry entry) {
         return entry.record().hasPending() && !entry.record().getPending().getImporting()
                 ? abortPendingGroup(entry)
                 : completedFuture(entry);
     }
 
-    /** The seal stops the group by its own log, so that no partition can leave it serving beside a successor. */
-    private CompletableFuture<Entry> finishDeletion(Entry entry) {
-        if (!entry.record().getActive().getDeleting()) {
-            return completedFuture(entry);
-        }
-        if (entry.record().getActive().hasSeal()) {
-            return awaitGrantExpiry(entry);
-        }
-        return writeToGroup(entry, Command.newBuilder().setSeal(Empty.getDefaultInstance()), "sealed")
-                .thenCompose(result -> {
-                    NamespaceInfo info = result.getNamespaceInfo();
-                    long ttlMillis = info.getLongestGrantTtlMillis();
-                    NamespaceRecord.Builder update = entry.record().toBuilder();
-                    update.getActiveBuilder()
-                            .getSealBuilder()
-                            .setRevision(info.getRevision())
-                            .setRemainingWaitMillis(ttlMillis + ttlMillis / CLOCK_DRIFT_DIVISOR);
-                    LOG.info(
-                            "Sealed namespace {}; its name is free once grants expire, in {} ms",
-                            entry.namespace(),
-                            ttlMillis);
-                    return store.update(entry, update);
-                })
-                .thenCompose(this::awaitGrantExpiry);
+    CompletableFuture<CommandResult> writeActivation(Entry entry) {
+        return writeToGroup(
+                publishActiveGroup(entry),
+                Command.newBuilder().setActivate(entry.record().getActive().getActivation()));
     }
 
-    /** Waits out the grants of a sealed group, and frees its name. */
-    private CompletableFuture<Entry> awaitGrantExpiry(Entry sealed) {
-        long waitMillis = sealed.record().getActive().getSeal().getRemainingWaitMillis();
-        CompletableFuture<Entry> result = new CompletableFuture<>();
-        runWaitStep(sealed, context.scheduler().computeDeadline(waitMillis), result);
-        return result;
-    }
-
-    /** Stores the remaining time, not a deadline, because the clocks of two primaries are unrelated. */
-    private void runWaitStep(Entry entry, long deadlineNanos, CompletableFuture<Entry> result) {
-        if (!entry.record().hasActive()) {
-            result.complete(entry);
-            return;
-        }
-        Scheduler scheduler = context.scheduler();
-        CompletableFuture<Entry> step = scheduler
-                .sleep(Math.min(WAIT_STEP_MILLIS, scheduler.getRemainingMillis(deadlineNanos)))
-                .thenCompose(_ -> {
-                    ActiveGroup active = entry.record().getActive();
-                    NamespaceRecord.Builder update = entry.record().toBuilder();
-                    long remainingMillis = scheduler.getRemainingMillis(deadlineNanos);
-                    if (remainingMillis > 0) {
-                        update.getActiveBuilder().getSealBuilder().setRemainingWaitMillis(remainingMillis);
-                    } else {
-                        update.clearActive()
-                                .setSealedRequestToken(active.getRequestToken())
-                                .setSealedRevision(
-                                        Math.max(active.getSeal().getRevision(), update.getSealedRevision()));
-                    }
-                    return store.update(entry, update);
-                });
-        scheduler.consume(step, updated -> runWaitStep(updated, deadlineNanos, result), result::completeExceptionally);
-    }
-
-    private CompletableFuture<CommandResult> writeToGroup(Entry entry, Command.Builder command, String outcome) {
-        return Futures.explainFailure(
-                Futures.invoke(() ->
-                        createClient(entry).write(command, context.scheduler().computeDeadline(GROUP_TIMEOUT_MILLIS))),
-                FailureCode.OUTCOME_UNKNOWN,
-                "namespace " + entry.namespace() + " will be " + outcome + " once its group serves");
-    }
-
-    private GroupClient createClient(Entry entry) {
-        return new GroupClient(context, publishActiveGroup(entry));
+    CompletableFuture<CommandResult> writeToGroup(GroupDescriptor group, Command.Builder command) {
+        return new GroupClient(context, group)
+                .write(command, context.scheduler().computeDeadline(GROUP_TIMEOUT_MILLIS));
     }
 }

@@ -67,6 +67,14 @@ public record ControlContext(NodeIdentity identity, ClusterDirectory directory, 
                 .toList();
     }
 
+    /** Returns the names of the nodes that this node does not consider failed, removed ones included. */
+    public List<String> getReachableNodeNames() {
+        return directory.getMembers().stream()
+                .map(Member::name)
+                .filter(directory::isReachable)
+                .toList();
+    }
+
     /** Returns the groups whose configuration includes {@code node}. */
     public List<GroupDescriptor> getGroupsOf(String node) {
         return directory.getDescriptors().stream()

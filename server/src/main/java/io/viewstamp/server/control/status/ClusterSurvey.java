@@ -1,7 +1,7 @@
 package io.viewstamp.server.control.status;
 
 import io.viewstamp.management.GroupDescriptor;
-import io.viewstamp.management.Member;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What the nodes that replied in time report about their replicas. One call to each node covers all its groups. */
@@ -32,20 +33,25 @@ public final class ClusterSurvey {
 
     /** Asks every reachable node about {@code groupIds}, or about all its replicas if that is empty. */
     public static CompletableFuture<ClusterSurvey> collect(ControlContext context, List<Long> groupIds) {
-        List<String> nodes = context.directory().getMembers().stream()
-                .map(Member::name)
-                .filter(context.directory()::isReachable)
-                .toList();
-        return collect(context, nodes, Survey.newBuilder().addAllGroupIds(groupIds));
+        return collect(
+                context, context.getReachableNodeNames(), Survey.newBuilder().addAllGroupIds(groupIds));
     }
 
     public static CompletableFuture<ClusterSurvey> collect(
             ControlContext context, List<String> nodes, Survey.Builder request) {
+        return collect(context, nodes, _ -> request);
+    }
+
+    static CompletableFuture<ClusterSurvey> collect(
+            ControlContext context, List<String> nodes, Function<String, Survey.Builder> requestFactory) {
         ClusterSurvey survey = new ClusterSurvey();
-        Call.Builder call = Call.newBuilder().setSurvey(request);
         return Futures.runAll(
                         nodes,
-                        node -> Futures.ignoreFailure(context.rpc().call(node, call, NodeRpc.QUERY_TIMEOUT_MILLIS)))
+                        node -> Futures.ignoreFailure(context.rpc()
+                                .call(
+                                        node,
+                                        Call.newBuilder().setSurvey(requestFactory.apply(node)),
+                                        NodeRpc.QUERY_TIMEOUT_MILLIS)))
                 .thenApply(replies -> {
                     for (int index = 0; index < nodes.size(); index++) {
                         String node = nodes.get(index);
@@ -58,11 +64,20 @@ public final class ClusterSurvey {
     /** Builds this node's reply. */
     public static CompletableFuture<SurveyReply> answer(
             ControlContext context, LocalReports localReports, Survey request) {
+        CompletableFuture<Empty> stored = Futures.completeEmpty();
+        if (!request.getGossipEntries().isEmpty()) {
+            context.directory().mergeGossip(request.getGossipEntries());
+            stored = context.awaitGossipDurable();
+        }
+        SurveyReply.Builder reply = SurveyReply.newBuilder();
+        if (!request.getGossipSummary().isEmpty()) {
+            reply.setGossipSummary(context.directory().summarizeGossip())
+                    .setGossipEntries(context.directory().encodeGossipDifferences(request.getGossipSummary()));
+        }
         CompletableFuture<List<HostedReplica>> reports = new CompletableFuture<>();
         localReports.collectReports(reports::complete);
-        return reports.thenApply(replicas -> {
-            SurveyReply.Builder reply = SurveyReply.newBuilder()
-                    .setHttpAddress(context.identity().httpAddress())
+        return reports.thenCombine(stored, (replicas, _) -> {
+            reply.setHttpAddress(context.identity().httpAddress())
                     .addAllResources(localReports.getLedger().describeResources());
             Set<Long> groupIds = new HashSet<>(request.getGroupIdsList());
             if (groupIds.isEmpty()) {
@@ -127,6 +142,29 @@ public final class ClusterSurvey {
         return repliesByNode;
     }
 
+    /** Fails with UNAVAILABLE if any node considers {@code subject}, the survey's subject, reachable. */
+    public void requireUnreachable(String subject) {
+        repliesByNode.forEach((observer, reply) -> {
+            if (reply.getSubjectReachable()) {
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE, "node " + observer + " still considers " + subject + " alive");
+            }
+        });
+    }
+
+    /** Returns the nodes from which a rebuilt catalog has yet to hear. */
+    List<String> getAwaitedNodes() {
+        return repliesByNode.values().stream()
+                .flatMap(reply -> reply.getAwaitedNodesList().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the ids of all reported replicas, in order. */
+    public List<Long> getGroupIds() {
+        return replicasByGroupId.keySet().stream().sorted().toList();
+    }
+
     /** Returns the replicas on {@code node}, without tombstones. */
     public List<ReplicaState> getRunningReplicas(String node) {
         return repliesByNode.getOrDefault(node, SurveyReply.getDefaultInstance()).getReplicasList().stream()
@@ -152,10 +190,14 @@ public final class ClusterSurvey {
 
     /** Returns those of {@code nodes} that replied, and fails unless they are a majority. */
     public List<String> requireMajority(List<String> nodes, String operation) {
+        return requireMajority(nodes, operation, FailureCode.FAILED_PRECONDITION);
+    }
+
+    List<String> requireMajority(List<String> nodes, String operation, FailureCode failureCode) {
         List<String> replied = nodes.stream().filter(this::hasReplied).toList();
         if (2 * replied.size() <= nodes.size()) {
             throw new ControlException(
-                    FailureCode.FAILED_PRECONDITION,
+                    failureCode,
                     operation + " needs replies from a majority of the " + nodes.size() + " known nodes, but only "
                             + replied.size() + " replied; the others may be running on the other side of a partition");
         }

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from a survey whether a group serves and, if it does not, what it waits for. */
@@ -149,7 +150,7 @@ public final class GroupHealth {
         int toleratedCount = members.size() / 2;
         List<String> lost = getLostMembers();
         List<String> absent = members.stream()
-                .filter(node -> !survey.hasReplied(node) && !lost.contains(node))
+                .filter(node -> !survey.hasReplied(node) && !(lost.contains(node) && isDeclaredOnAllMembers(node)))
                 .toList();
         String absentNames = String.join(", ", absent);
         if (isLost()) {
@@ -164,7 +165,7 @@ public final class GroupHealth {
                     countMembers(ReplicaState.Status.RECOVERING) > 0
                             ? "the recovery of its members"
                             : "the state transfer into epoch " + epoch);
-        } else if (lost.size() + absent.size() <= toleratedCount) {
+        } else if (Stream.concat(lost.stream(), absent.stream()).distinct().count() <= toleratedCount) {
             status.setWaitingFor(absentNames + " to return: too few members have recovered to continue without "
                             + (absent.size() == 1 ? "it" : "them")
                             + "; run the remedy only if that data is permanently lost")
@@ -177,6 +178,14 @@ public final class GroupHealth {
                                     + " so run it only if that data is permanently lost")
                     .setRemedy(forceCommand);
         }
+    }
+
+    /** A member that was down during {@code node remove --lost} keeps waiting until the command is repeated. */
+    private boolean isDeclaredOnAllMembers(String node) {
+        return members.stream()
+                .map(replicas::get)
+                .allMatch(replica ->
+                        replica == null || replica.getDeclaredLostList().contains(node));
     }
 
     private long countMembers(ReplicaState.Status status) {

@@ -14,9 +14,11 @@ import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers status and list requests, without the catalog. */
 public final class StatusReporter {
+    private static final int MIN_GROUP_SIZE = 3;
+
     private final ControlContext context;
 
     public StatusReporter(ControlContext context) {
@@ -38,6 +42,40 @@ public final class StatusReporter {
                 .filter(group -> !group.isCatalog())
                 .forEach(group -> list.addNamespaces(Descriptors.createRoute(context.directory(), group)));
         return list.build();
+    }
+
+    /** Lists what a majority of the nodes knows. A node that is cut off fails, so that the client asks another one. */
+    public CompletableFuture<NamespaceList> listNamespacesOfMajority() {
+        context.requireCatalog();
+        return GossipExchange.pullFromMajority(context, Survey.newBuilder(), "a list of namespaces without the catalog")
+                .thenApply(survey -> listNamespaces().toBuilder()
+                        .setIncompleteReason(explainIncompleteList(survey))
+                        .build());
+    }
+
+    /** A group can be missing only if each of its members is unresponsive, has lost its state or lacks the descriptor. */
+    private String explainIncompleteList(ClusterSurvey survey) {
+        if (!survey.getAwaitedNodes().isEmpty()) {
+            return "the catalog " + describeAwaitedNodes(survey.getAwaitedNodes());
+        }
+        List<String> unresponsiveNodes = context.getNodeNames().stream()
+                .filter(node -> !survey.hasReplied(node))
+                .toList();
+        long uninformedCount = context.getNodeNames().stream()
+                .filter(node -> survey.getRunningReplicas(node).stream()
+                        .anyMatch(replica -> replica.getStateLost()
+                                || context.directory().findDescriptor(replica.getGroupId()) == null))
+                .count();
+        return unresponsiveNodes.isEmpty() || unresponsiveNodes.size() + uninformedCount < MIN_GROUP_SIZE
+                ? ""
+                : "neither the catalog nor the nodes " + unresponsiveNodes + " replied";
+    }
+
+    /** Continues a sentence whose subject is a rebuilt catalog. */
+    public static String describeAwaitedNodes(List<String> nodes) {
+        return "has not heard from " + nodes
+                + " since its forced recovery, so it may lack namespaces and accepts no new name;"
+                + " start each of these nodes, or run: viewstamp node remove NAME";
     }
 
     /**
@@ -83,13 +121,32 @@ public final class StatusReporter {
                 .setBalancerPaused(directory.isBalancerPaused());
         directory.getMembers().forEach(member -> status.addNodes(describeNode(member, survey)));
         for (GroupDescriptor group : groups) {
+            NamespaceStatus.Builder description =
+                    describeGroup.apply(group).toBuilder().addAllNotices(listNotices(group, survey));
             if (group.isCatalog()) {
-                status.setCatalog(describeGroup.apply(group));
+                status.setCatalog(description);
             } else {
-                status.addNamespaces(describeGroup.apply(group));
+                status.addNamespaces(description);
             }
         }
         return status.build();
+    }
+
+    private List<String> listNotices(GroupDescriptor group, ClusterSurvey survey) {
+        List<String> notices = new ArrayList<>();
+        List<String> target = context.directory().getTargetMembers(group.groupId());
+        if (!target.isEmpty() && !Set.copyOf(target).equals(Set.copyOf(group.members()))) {
+            notices.add("has an unfinished move to " + target);
+        }
+        if (!group.isCatalog()) {
+            for (GroupDescriptor earlier : context.directory().getEarlierGroups(group)) {
+                notices.add("also has the earlier group " + earlier.groupId() + " on " + earlier.members()
+                        + ", which keeps its data until the namespace is deleted");
+            }
+        } else if (!survey.getAwaitedNodes().isEmpty()) {
+            notices.add(describeAwaitedNodes(survey.getAwaitedNodes()));
+        }
+        return notices;
     }
 
     /** Reports the hinted primary, and no status of other nodes' replicas. */

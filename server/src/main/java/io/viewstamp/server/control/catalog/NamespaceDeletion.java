@@ -1,0 +1,247 @@
+package io.viewstamp.server.control.catalog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.server.control.catalog.CatalogStore.Entry;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.ActiveGroup;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PastRequest;
+import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.Seal;
+import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import io.viewstamp.server.control.rpc.ControlProto.Survey;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.rpc.Scheduler;
+import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.GossipExchange;
+import io.viewstamp.server.control.status.GroupHealth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The steps that delete a namespace, under the rules of {@link NamespaceLifecycle}: record the deletion, seal the group,
+ * wait out its grants, and free the name.
+ */
+final class NamespaceDeletion {
+    private static final Logger LOG = LoggerFactory.getLogger(NamespaceDeletion.class);
+
+    /** Short enough for a refusal to reach the forwarding node, which makes it definite. */
+    private static final long SERVING_CHECK_MILLIS = 1_500;
+
+    /** A change of the catalog's primary repeats at most this much of the wait for grants. */
+    private static final long WAIT_STEP_MILLIS = 500;
+
+    private final ControlContext context;
+    private final CatalogStore store;
+    private final NamespaceLifecycle lifecycle;
+
+    NamespaceDeletion(ControlContext context, CatalogStore store, NamespaceLifecycle lifecycle) {
+        this.context = context;
+        this.store = store;
+        this.lifecycle = lifecycle;
+    }
+
+    /** Completes once the group that {@code request} is meant for has given up the name. */
+    CompletableFuture<Entry> delete(Entry entry, AdminRequest request, long deadlineNanos) {
+        NamespaceRecord record = entry.record();
+        long token = request.getRequestToken();
+        Optional<PastRequest> past = RequestHistory.findRequest(record, token);
+        if (past.isPresent()) {
+            if (past.get().getReplaced()) {
+                throw new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "a forced recovery of namespace " + entry.namespace() + " has cancelled this deletion");
+            }
+            return past.get().getGroupId() == record.getActive().getGroupId()
+                    ? finishWorkflow(entry)
+                    : completedFuture(entry);
+        }
+        if (!record.hasActive() && !record.getPending().getImporting()) {
+            throw NamespaceLifecycle.createNotFoundFailure(entry.namespace());
+        }
+        RequestHistory.checkBinding(entry, request, FailureCode.FAILED_PRECONDITION);
+        long groupId = record.hasActive()
+                ? record.getActive().getGroupId()
+                : record.getPending().getGroupId();
+        NamespaceRecord.Builder update = RequestHistory.addRequest(
+                        NamespaceLifecycle.dropPendingGroup(record).build(), token, groupId)
+                .setDeletionToken(token)
+                .setDeletionGroupId(groupId);
+        if (!record.hasActive()) {
+            return store.update(entry, update);
+        }
+        update.getActiveBuilder().setDeleting(true);
+        CompletableFuture<Empty> checked =
+                record.getActive().getDeleting() ? Futures.completeEmpty() : checkDeletable(entry, deadlineNanos);
+        return checked.thenCompose(_ -> store.update(entry, update)).thenCompose(this::finishWorkflow);
+    }
+
+    /** A deletion that cannot proceed is not recorded, so it cannot take effect long after its caller's timeout. */
+    private CompletableFuture<Empty> checkDeletable(Entry entry, long deadlineNanos) {
+        GroupDescriptor group = lifecycle.publishActiveGroup(entry);
+        CompletableFuture<Empty> serving = new GroupClient(context, group)
+                .confirmPrimary(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS))
+                .thenApply(_ -> Empty.getDefaultInstance());
+        return Futures.explainFailure(
+                Futures.recover(
+                        serving, failure -> requireLost(group, failure).thenApply(_ -> Empty.getDefaultInstance())),
+                FailureCode.UNAVAILABLE,
+                "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status");
+    }
+
+    /** Fails with {@code failure} unless so many members have lost their state that the group can never serve again. */
+    private CompletableFuture<ClusterSurvey> requireLost(GroupDescriptor group, ControlException failure) {
+        return GossipExchange.pullFromMajority(
+                        context, Survey.newBuilder().addGroupIds(group.groupId()), "deleting a group without a primary")
+                .thenApply(survey -> {
+                    if (!new GroupHealth(context, context.requireGroup(group.groupId()), survey).isLost()) {
+                        throw failure;
+                    }
+                    return survey;
+                });
+    }
+
+    /** Finishes or aborts any interrupted workflow of the name. */
+    CompletableFuture<Entry> finishWorkflow(Entry entry) {
+        return lifecycle.abortInterruptedStart(entry).thenCompose(current -> {
+            ActiveGroup active = current.record().getActive();
+            if (!active.getDeleting()) {
+                return lifecycle.finishActivation(current);
+            }
+            return active.hasSeal()
+                    ? awaitGrantExpiry(current)
+                    : sealGroups(current).thenCompose(this::awaitGrantExpiry);
+        });
+    }
+
+    /** Includes the groups that a lost catalog has left under the name, or one of them would take it over. */
+    private CompletableFuture<Entry> sealGroups(Entry entry) {
+        GroupDescriptor group = lifecycle.publishActiveGroup(entry);
+        List<GroupDescriptor> earlierGroups = context.directory().getEarlierGroups(group);
+        return sealActiveGroup(entry, group)
+                .thenCompose(activeSeal -> Futures.runAll(earlierGroups, earlier -> sealEarlierGroup(entry, earlier))
+                        .thenCompose(earlierSeals -> {
+                            Seal seal = earlierSeals.stream().reduce(activeSeal, NamespaceDeletion::combineSeals);
+                            LOG.info(
+                                    "Sealed namespace {}; its name is free once grants expire, in {} ms",
+                                    entry.namespace(),
+                                    seal.getRemainingWaitMillis());
+                            NamespaceRecord.Builder update = entry.record().toBuilder();
+                            update.getActiveBuilder().setActivated(true).setSeal(seal);
+                            List<Long> deletedIds = new ArrayList<>();
+                            earlierGroups.forEach(earlier -> deletedIds.add(earlier.groupId()));
+                            if (activeSeal.getEstimated()) {
+                                deletedIds.add(group.groupId());
+                            }
+                            return store.update(entry, update, deletedIds);
+                        }));
+    }
+
+    private CompletableFuture<Seal> sealActiveGroup(Entry entry, GroupDescriptor group) {
+        // The seal must include the start revision and the grant delay of the activation, which a sealed group refuses.
+        CompletableFuture<?> activated = entry.record().getActive().getActivated()
+                ? Futures.completeEmpty()
+                : Futures.recover(
+                        lifecycle.writeActivation(entry),
+                        failure -> failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND
+                                ? completedFuture(CommandResult.getDefaultInstance())
+                                : CompletableFuture.failedFuture(failure));
+        CompletableFuture<Seal> seal = Futures.recover(
+                activated.thenCompose(_ -> writeSeal(group)),
+                failure -> requireLost(group, failure).thenApply(survey -> estimateSeal(entry, group, survey)));
+        return Futures.explainFailure(
+                seal,
+                FailureCode.OUTCOME_UNKNOWN,
+                "namespace " + entry.namespace() + " will be sealed once its group serves");
+    }
+
+    private CompletableFuture<Seal> sealEarlierGroup(Entry entry, GroupDescriptor group) {
+        return Futures.recover(
+                writeSeal(group),
+                _ -> ClusterSurvey.collect(context, List.of(group.groupId()))
+                        .thenApply(survey -> estimateSeal(entry, group, survey)));
+    }
+
+    /** The seal stops the group by its own log, so that no partition can leave it serving beside a successor. */
+    private CompletableFuture<Seal> writeSeal(GroupDescriptor group) {
+        return lifecycle
+                .writeToGroup(group, Command.newBuilder().setSeal(Empty.getDefaultInstance()))
+                .thenApply(CommandResult::getNamespaceInfo)
+                .thenApply(info -> Seal.newBuilder()
+                        .setRevision(info.getRevision())
+                        .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(info.getLongestGrantTtlMillis()))
+                        .build());
+    }
+
+    private Seal estimateSeal(Entry entry, GroupDescriptor group, ClusterSurvey survey) {
+        long revision = 0;
+        long delayMillis = 0;
+        for (ReplicaState replica : survey.getReplicas(group.groupId()).values()) {
+            revision = Math.max(revision, replica.getInfo().getRevision());
+            delayMillis = Math.max(delayMillis, replica.getInfo().getSuccessorDelayMillis());
+        }
+        return Seal.newBuilder()
+                .setRevision(lifecycle.computeStartRevision(entry, revision + ForcedRecovery.LOST_REVISION_MARGIN))
+                .setRemainingWaitMillis(
+                        NamespaceLifecycle.addClockDrift(NamespaceLifecycle.limitGrantDelay(delayMillis)))
+                .setEstimated(true)
+                .build();
+    }
+
+    private static Seal combineSeals(Seal first, Seal second) {
+        return Seal.newBuilder()
+                .setRevision(Math.max(first.getRevision(), second.getRevision()))
+                .setRemainingWaitMillis(Math.max(first.getRemainingWaitMillis(), second.getRemainingWaitMillis()))
+                .setEstimated(first.getEstimated() || second.getEstimated())
+                .build();
+    }
+
+    /** Waits out the grants of a sealed group, and frees its name. */
+    private CompletableFuture<Entry> awaitGrantExpiry(Entry sealed) {
+        long waitMillis = sealed.record().getActive().getSeal().getRemainingWaitMillis();
+        CompletableFuture<Entry> result = new CompletableFuture<>();
+        runWaitStep(sealed, context.scheduler().computeDeadline(waitMillis), result);
+        return result;
+    }
+
+    /** Stores the remaining time, not a deadline, because the clocks of two primaries are unrelated. */
+    private void runWaitStep(Entry entry, long deadlineNanos, CompletableFuture<Entry> result) {
+        if (!entry.record().hasActive()) {
+            result.complete(entry);
+            return;
+        }
+        Scheduler scheduler = context.scheduler();
+        CompletableFuture<Entry> step = scheduler
+                .sleep(Math.min(WAIT_STEP_MILLIS, scheduler.getRemainingMillis(deadlineNanos)))
+                .thenCompose(_ -> {
+                    ActiveGroup active = entry.record().getActive();
+                    NamespaceRecord.Builder update = entry.record().toBuilder();
+                    long remainingMillis = scheduler.getRemainingMillis(deadlineNanos);
+                    if (remainingMillis > 0) {
+                        update.getActiveBuilder().getSealBuilder().setRemainingWaitMillis(remainingMillis);
+                    } else {
+                        update = RequestHistory.addRequest(
+                                entry.record(), active.getRequestToken(), active.getGroupId());
+                        update.clearActive()
+                                .setSealEstimated(active.getSeal().getEstimated())
+                                .setSealedRequestToken(active.getRequestToken())
+                                .setSealedRevision(
+                                        Math.max(active.getSeal().getRevision(), update.getSealedRevision()));
+                    }
+                    return store.update(entry, update);
+                });
+        scheduler.consume(step, updated -> runWaitStep(updated, deadlineNanos, result), result::completeExceptionally);
+    }
+}

@@ -1,0 +1,100 @@
+package io.viewstamp.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.FailureCode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogRecoveryTest {
+    private final ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1);
+
+    @BeforeEach
+    void placeCatalog() {
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.run("n1", Requests.delete("default"));
+        cluster.runForMillis(2_000);
+    }
+
+    @Test
+    void unknownNameIsNotFreeWhileANodeIsAbsent() {
+        long groupId = recoverCatalogWithoutTheGroupsMembers();
+
+        assertThat(cluster.runExpectingFailure("n5", Requests.create("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("[n3, n4]", "node remove");
+        assertThat(cluster.resolve("n5", "orders").getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
+        assertThat(cluster.run("n5", Requests.list()).getNamespaces().getIncompleteReason())
+                .contains("[n3, n4]");
+        assertThat(cluster.getStatus("n5").getCatalog().getNotices(0)).contains("[n3, n4]");
+
+        List.of("n3", "n4").forEach(node -> cluster.getNode(node).start());
+        cluster.waitUntilHealthy("orders");
+        cluster.runExpectingFailure("n5", Requests.create("orders"), FailureCode.ALREADY_EXISTS);
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
+        cluster.run("n5", Requests.create("other"));
+    }
+
+    @Test
+    void groupThatReturnsWithRemovedNodesIsReportedAndDeletedWithItsName() {
+        long earlierGroupId = recoverCatalogWithoutTheGroupsMembers();
+        List.of("n3", "n4").forEach(node -> cluster.run("n5", Requests.remove(node, false)));
+        cluster.run("n5", Requests.create("orders"));
+
+        List.of("n3", "n4").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.getStatus("n5", "orders").getNoticesList())
+                .anyMatch(notice -> notice.contains("earlier group " + earlierGroupId));
+        cluster.run("n5", Requests.delete("orders"));
+        cluster.runForMillis(2_000);
+        assertThat(cluster.resolve("n3", "orders").getFailure().getCode()).isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
+    }
+
+    @Test
+    void interruptedDeletionAndRestoreEnd() {
+        cluster.campaign(
+                cluster.run("n1", Requests.create("orders", "n3", "n4", "n5"))
+                        .getRoute()
+                        .getGroupId(),
+                20_000);
+        cluster.run("n1", Requests.startRestore("copy", "n1", "n2", "n5"));
+        cluster.runExpectingFailure(
+                "n1", Requests.delete("orders").setTimeoutMillis(2_000), FailureCode.OUTCOME_UNKNOWN);
+
+        recoverCatalogAfterDiskLosses();
+
+        cluster.waitUntilHealthy();
+        cluster.run("n1", Requests.drain("n5"));
+    }
+
+    @Test
+    void catalogKeepsFiveMembers() {
+        cluster.run("n1", Requests.resize("_catalog", 5));
+        cluster.runForMillis(2_000);
+        cluster.getNode("n3").restartEmpty();
+
+        recoverCatalogAfterDiskLosses();
+
+        assertThat(cluster.getStatus("n5").getCatalog().getMembersList()).hasSize(5);
+    }
+
+    private long recoverCatalogWithoutTheGroupsMembers() {
+        cluster.getNode("n5").kill();
+        long groupId = cluster.run("n1", Requests.create("orders", "n3", "n4", "n1"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "value");
+        cluster.runForMillis(1_000);
+        List.of("n1", "n2", "n3", "n4").forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n5").start();
+        recoverCatalogAfterDiskLosses();
+        return groupId;
+    }
+
+    private void recoverCatalogAfterDiskLosses() {
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        cluster.run("n5", Requests.forceRecovery("_catalog"));
+    }
+}

@@ -1,0 +1,90 @@
+package io.viewstamp.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceList;
+import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResolveRequest;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No definite answer rests on the gossip state of one node. */
+class StaleGossipTest {
+    private final ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+
+    @Test
+    void listWithoutTheCatalogMergesAMajorityAndReportsItsLimit() {
+        cluster.getNode("n1").kill();
+        cluster.getNode("n2").kill();
+        NamespaceList list = cluster.run("n6", Requests.list()).getNamespaces();
+        assertThat(list.getNamespacesList()).map(Route::getNamespace).containsExactly("default");
+        assertThat(list.getIncompleteReason()).isEmpty();
+
+        cluster.addNode("n7", List.of("n6"));
+        cluster.getNode("n3").kill();
+        cluster.runForMillis(2_000);
+
+        assertThat(cluster.run("n6", Requests.list()).getNamespaces().getIncompleteReason())
+                .contains("[n1, n2, n3]");
+    }
+
+    @Test
+    void isolatedNodeDoesNotConfirmARetiredGroup() {
+        long groupId = cluster.resolve("n6", "default").getRoute().getGroupId();
+        cluster.partition("n6");
+
+        Response response = cluster.await(cluster.send(
+                "n6",
+                Request.newBuilder()
+                        .setResolve(ResolveRequest.newBuilder()
+                                .setNamespace("default")
+                                .setRetiredGroupId(groupId))));
+
+        assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
+    }
+
+    @Test
+    void isolatedNodeRefusesCommandsForNodesAndTheBalancer() {
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
+        cluster.runForMillis(1_000);
+        cluster.partition("n6");
+        cluster.runForMillis(40_000);
+        cluster.addNode("n7", List.of("n1"));
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n4"));
+
+        for (AdminRequest.Builder request : List.of(
+                Requests.drain("n4"),
+                Requests.remove("n1", false),
+                Requests.resume("n7"),
+                Requests.setBalancer(false),
+                Requests.move("default", "n1", "n2", "n7"))) {
+            cluster.runExpectingFailure("n6", request, FailureCode.UNAVAILABLE);
+        }
+
+        cluster.partition();
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getStatus("n1").getNodesList())
+                .map(NodeStatus::getState)
+                .containsOnly("alive");
+        assertThat(cluster.getStatus("n1").getBalancerPaused()).isTrue();
+    }
+
+    @Test
+    void emptyNodeAtTheAddressOfASeedJoinsOnlyThroughItsOwnSeeds() {
+        cluster.addNode("n7", List.of("n1", "staging"));
+        cluster.runForMillis(2_000);
+
+        cluster.addNode("staging", List.of("staging"));
+        cluster.runForMillis(30_000);
+
+        assertThat(cluster.getStatus("staging").getClusterId()).isZero();
+        assertThat(cluster.getStatus("n1").getNodesList())
+                .map(NodeStatus::getName)
+                .doesNotContain("staging");
+    }
+}

@@ -1,0 +1,105 @@
+package io.viewstamp.testkit.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.NamespaceName;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BackupCommandsTest {
+    private static LocalCluster cluster;
+    private static CommandRunner cli;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.start(new ClusterOptions(1).addJvmOptions("-XX:TieredStopAtLevel=1"));
+        cli = new CommandRunner(cluster.getEndpoints());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void backupOfAllSkipsANamespaceThatIsBeingDeleted() {
+        try (ViewstampClient client = cluster.newClientBuilder().build()) {
+            cli.run("namespace create scratch").getText();
+            Namespace scratch = client.getNamespace("scratch");
+            scratch.withSession(scratch.openSession(Duration.ofMinutes(4))).put("lock", "");
+            var _ = cluster.getAdmin()
+                    .callAsync(AdminRequest.newBuilder()
+                            .setDeleteNamespace(NamespaceName.newBuilder().setNamespace("scratch"))
+                            .build());
+            Polling.waitUntil(
+                    "the seal",
+                    CommandRunner.TIMEOUT,
+                    () -> cli.run("get lock -n scratch").exitCode() == 1);
+
+            CommandRunner.Outcome backup = cli.run("backup --all " + directory.resolve("all"));
+
+            assertThat(backup.exitCode()).as(backup.error()).isZero();
+            assertThat(backup.error()).contains("skipped namespace scratch");
+            assertThat(directory.resolve("all/default.backup")).isRegularFile();
+            assertThat(directory.resolve("all/scratch.backup")).doesNotExist();
+        }
+    }
+
+    @Test
+    void partialRestoreOfAllReportsAnUnknownOutcomeAndCanContinue() throws IOException {
+        cli.run("put key value").getText();
+        cli.run("backup " + directory.resolve("first.backup")).getText();
+        Files.copy(directory.resolve("first.backup"), directory.resolve("second.backup"));
+        cluster.getAdmin()
+                .createNamespace(CreateNamespaceRequest.newBuilder()
+                        .setNamespace("second")
+                        .setRestore(true)
+                        .build());
+
+        CommandRunner.Outcome partial = cli.run("restore --all " + directory);
+
+        assertThat(partial.exitCode()).as(partial.error()).isEqualTo(4);
+        assertThat(partial.error()).contains("restored 1 of 2", "--skip-existing");
+        cli.run("put key changed -n first").getText();
+        cli.run("namespace delete second --yes").getText();
+        cli.run("restore --all --skip-existing " + directory).getText();
+        assertThat(cli.run("get key -n first").getText()).isEqualTo("changed");
+        assertThat(cli.run("get key -n second").getText()).isEqualTo("value");
+    }
+
+    @Test
+    void failedRestoreFreesItsNameAtOnce() {
+        cli.run("put key value").getText();
+        Path file = directory.resolve("backup");
+        cli.run("backup " + file).getText();
+
+        assertThatThrownBy(() -> cluster.getAdmin().restoreNamespace("failed", 0, file, progress -> {
+                    if (progress.keyCount() > 0) {
+                        throw new IllegalStateException("injected failure");
+                    }
+                }))
+                .hasMessage("injected failure");
+
+        cli.run("restore -n failed " + file).getText();
+        assertThat(cli.run("get key -n failed").getText()).isEqualTo("value");
+    }
+}
