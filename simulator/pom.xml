@@ -29,6 +29,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

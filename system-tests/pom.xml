@@ -38,5 +38,9 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>
