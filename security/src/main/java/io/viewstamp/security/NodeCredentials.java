@@ -13,12 +13,14 @@ import java.io.IOException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 
 /** One version of a node's {@link TlsFiles}. */
 record NodeCredentials(
         ClusterTrustManager trustManager,
         X509Certificate certificate,
+        Instant expiry,
         SslContext outboundContext,
         SslContext inboundContext,
         SslContext inboundHttp2Context) {
@@ -45,6 +47,7 @@ record NodeCredentials(
         return new NodeCredentials(
                 trustManager,
                 chain.get(0),
+                Verifier.findExpiry(chain),
                 ClientTls.createBuilder(trustManager, chain)
                         .keyManager(key, chain)
                         .build(),

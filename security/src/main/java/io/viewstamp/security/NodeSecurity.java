@@ -104,9 +104,9 @@ public final class NodeSecurity implements AutoCloseable {
         return clientTls;
     }
 
-    /** Returns the end of the validity of the node's current certificate. */
+    /** Returns the end of the validity of the node's current certificate, or that of an intermediate if it is earlier. */
     public Instant getCertificateExpiry() {
-        return credentials.getValue().certificate().getNotAfter().toInstant();
+        return credentials.getValue().expiry();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

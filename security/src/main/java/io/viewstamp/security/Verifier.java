@@ -4,7 +4,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.stream.Stream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Judges credentials by one version of the CA file and of the access file. */
@@ -19,10 +19,7 @@ record Verifier(ClusterTrustManager trustManager, AccessPolicy policy) {
     /** Either argument may be empty. With both, the certificate must be valid, and the token selects the client. */
     Grant verifyCredentials(X509Certificate[] chain, String token) throws AuthenticationException {
         Identity identity = chain.length == 0 ? null : verifyCertificate(chain);
-        Instant expiry = Stream.of(chain)
-                .map(certificate -> certificate.getNotAfter().toInstant())
-                .min(Comparator.naturalOrder())
-                .orElse(Instant.MAX);
+        Instant expiry = findExpiry(List.of(chain));
         if (!token.isEmpty()) {
             AccessPolicy.Token known = verifyToken(token);
             return new Grant(this, null, known.principal(), known.expiry().isBefore(expiry) ? known.expiry() : expiry);
@@ -37,6 +34,14 @@ record Verifier(ClusterTrustManager trustManager, AccessPolicy policy) {
             throw new AuthenticationException(identity + " is not in the access file");
         }
         return new Grant(this, identity, principal, expiry);
+    }
+
+    /** Returns the time at which the first certificate of {@code chain} expires. */
+    static Instant findExpiry(List<X509Certificate> chain) {
+        return chain.stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElse(Instant.MAX);
     }
 
     /** The handshake's own check is not enough: a resumed session skips it, and the CA file can change. */
