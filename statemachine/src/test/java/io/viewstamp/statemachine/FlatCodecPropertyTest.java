@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
@@ -85,7 +86,7 @@ class FlatCodecPropertyTest {
                     (byte) (1 << random.nextInt(Byte.SIZE));
             Request expected;
             try {
-                expected = Request.parseFrom(frame);
+                expected = DiscardUnknownFieldsParser.wrap(Request.parser()).parseFrom(frame);
             } catch (InvalidProtocolBufferException _) {
                 assertThatThrownBy(() -> decodeAtOffset(frame)).isInstanceOf(InvalidProtocolBufferException.class);
                 continue;

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.MessageShape;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -102,7 +103,29 @@ public final class ClientSession implements ChannelListener {
 
     @Override
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        ClientRequest flatRequest = ClientRequest.tryDecodeFlat(buffer, offset, length);
+        if (flatRequest != null) {
+            onRequest(flatRequest, length, length);
+            return;
+        }
+        MessageShape shape = MessageShape.measureMessage(Request.getDescriptor(), buffer, offset, length);
+        if (shape.exceedsLimits()) {
+            requests.discardFrame();
+            String problem = shape.describeExceededLimit();
+            long requestId = readRequestId(CodedInputStream.newInstance(buffer, offset, length), problem);
+            send(Failures.createFailure(requestId, FailureCode.LIMIT_EXCEEDED, problem));
+            return;
+        }
         ClientRequest request = ClientRequest.decode(buffer, offset, length);
+        if (requests.tryReserveParsedRequest(request, shape.estimateParsedBytes())) {
+            onRequest(request, length, shape.estimateParsedBytes());
+        } else {
+            send(Failures.createOverloaded(
+                    request.id(), context.budget().getBuffers().describeRefusal()));
+        }
+    }
+
+    private void onRequest(ClientRequest request, int length, int parsedBytes) throws IOException {
         requests.onRequest(request);
         long requestId = request.id();
         if (requestId == 0) {
@@ -120,7 +143,7 @@ public final class ClientSession implements ChannelListener {
         context.observer().onRequestReceived(loop.getIndex(), request.getBodyCase(), length);
         requestCount.incrementAndGet();
         updateEvictability(request);
-        int weight = RequestLimit.getWeight(length);
+        int weight = RequestLimit.getWeight(parsedBytes);
         switch (request.getBodyCase()) {
             case PING ->
                 send(Response.newBuilder()
@@ -157,15 +180,22 @@ public final class ClientSession implements ChannelListener {
         String message = refused
                 ? context.budget().getBuffers().describeRefusal()
                 : "a request of " + frameBytes + " bytes exceeds the limit of " + Limits.MAX_REQUEST_BYTES;
-        CodedInputStream input = CodedInputStream.newInstance(prefix);
-        if (frameBytes > MAX_SKIPPED_FRAME_BYTES || input.readTag() != REQUEST_ID_TAG) {
+        if (frameBytes > MAX_SKIPPED_FRAME_BYTES) {
             throw new IOException(message);
         }
-        long requestId = input.readUInt64();
+        long requestId = readRequestId(CodedInputStream.newInstance(prefix), message);
         send(
                 refused
                         ? Failures.createOverloaded(requestId, message)
                         : Failures.createFailure(requestId, FailureCode.LIMIT_EXCEEDED, message));
+    }
+
+    /** Reads the id of a request that is refused without being parsed. */
+    private static long readRequestId(CodedInputStream input, String refusal) throws IOException {
+        if (input.readTag() != REQUEST_ID_TAG) {
+            throw new IOException(refusal);
+        }
+        return input.readUInt64();
     }
 
     private void dispatchToGroup(ClientRequest request, int weight) {

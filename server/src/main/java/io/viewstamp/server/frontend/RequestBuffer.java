@@ -2,6 +2,7 @@ package io.viewstamp.server.frontend;
 
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.server.runtime.Connection;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
@@ -28,6 +29,15 @@ final class RequestBuffer {
     }
 
     boolean tryReserveFrame(int bytes) {
+        if (!tryChargeFrame(bytes)) {
+            return false;
+        }
+        frameStartNanos = channel.getLoop().getNanoTime();
+        scheduleStallCheck();
+        return true;
+    }
+
+    private boolean tryChargeFrame(int bytes) {
         if (bytes <= MAX_OVERDRAFT_BYTES
                 && bytesByRequestId.isEmpty()
                 && budget.getUsed() < budget.getLimit() / 2 * 3) {
@@ -36,9 +46,23 @@ final class RequestBuffer {
             return false;
         }
         frameBytes = bytes;
-        frameStartNanos = channel.getLoop().getNanoTime();
-        scheduleStallCheck();
         return true;
+    }
+
+    /** Replaces the charge of the frame that has arrived. The limit of open requests bounds the renewals. */
+    boolean tryReserveParsedRequest(ClientRequest request, int parsedBytes) {
+        if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS) {
+            return true;
+        }
+        discardFrame();
+        return parsedBytes <= Connection.INITIAL_MAX_FRAME_BYTES || tryChargeFrame(parsedBytes);
+    }
+
+    void discardFrame() {
+        if (frameBytes > 0) {
+            budget.release(frameBytes);
+            frameBytes = 0;
+        }
     }
 
     private void scheduleStallCheck() {

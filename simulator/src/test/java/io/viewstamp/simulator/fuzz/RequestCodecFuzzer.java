@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.PutRequest;
@@ -47,7 +48,7 @@ public final class RequestCodecFuzzer {
     private static void compareDecoders(byte[] frame) throws IOException {
         Request expected;
         try {
-            expected = Request.parseFrom(frame);
+            expected = DiscardUnknownFieldsParser.wrap(Request.parser()).parseFrom(frame);
         } catch (InvalidProtocolBufferException _) {
             assertThatThrownBy(() -> ClientRequest.decode(frame, 0, frame.length))
                     .isInstanceOf(InvalidProtocolBufferException.class);

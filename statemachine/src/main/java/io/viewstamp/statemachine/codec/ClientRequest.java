@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.codec;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.RangeRequest;
@@ -23,10 +24,12 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
     /** Is free only for a {@link General} request. */
     Request toMessage();
 
-    /** Keeps no reference to {@code buffer}. */
+    /** Keeps no reference to {@code buffer}. Discards unknown fields, whose size and nesting no validation bounds. */
     static ClientRequest decode(byte[] buffer, int offset, int length) throws InvalidProtocolBufferException {
         ClientRequest request = tryDecodeFlat(buffer, offset, length);
-        return request != null ? request : fromMessage(Request.parser().parseFrom(buffer, offset, length));
+        return request != null
+                ? request
+                : fromMessage(DiscardUnknownFieldsParser.wrap(Request.parser()).parseFrom(buffer, offset, length));
     }
 
     static ClientRequest fromMessage(Request message) {
@@ -39,7 +42,8 @@ public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.P
         return request != null ? request : new General(message);
     }
 
-    private static @Nullable ClientRequest tryDecodeFlat(byte[] buffer, int offset, int length) {
+    /** Returns the result of {@link #decode} for the canonical encoding of a flat request, and otherwise null. */
+    static @Nullable ClientRequest tryDecodeFlat(byte[] buffer, int offset, int length) {
         FieldReader reader = new FieldReader(buffer, offset, length);
         long id = reader.readVarint(Request.ID_FIELD_NUMBER);
         long groupId = reader.readVarint(Request.GROUP_ID_FIELD_NUMBER);
