@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
@@ -12,6 +13,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /** The requests that one backup forwards. They come from clients, so they never have a node's rights. */
 final class ForwardingMember extends RequestSource {
+    /** With its headers, below the largest frame that a peer accepts. */
+    private static final int MAX_RESPONSE_BYTES = 63 * 1024 * 1024;
+
     private final HostedGroup group;
     private final String node;
     private final ResourceBudget buffers;
@@ -46,6 +50,16 @@ final class ForwardingMember extends RequestSource {
 
     @Override
     public void send(ClientResponse response) {
+        if (response.getSerializedSize() > MAX_RESPONSE_BYTES) {
+            // Only a read has such a response. The client repeats it on another member.
+            send(Failures.createFailure(
+                    response.getId(),
+                    FailureCode.NOT_PRIMARY,
+                    "a response of " + response.getSerializedSize() + " bytes exceeds the " + MAX_RESPONSE_BYTES
+                            + " that a backup forwards; the client must reach the primary",
+                    group.getRoute()));
+            return;
+        }
         if (!bytesByRequestId.isEmpty()) {
             buffers.release(bytesByRequestId.remove(response.getId()));
         }
