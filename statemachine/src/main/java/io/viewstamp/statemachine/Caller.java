@@ -17,6 +17,11 @@ public interface Caller {
     /** Returns false while the send buffer is full. Streams then pause until {@link GroupService#onCallerWritable}. */
     boolean isWritable();
 
+    /** Returns false once a response to {@code requestId} would be discarded. */
+    default boolean isRequestOpen(long requestId) {
+        return true;
+    }
+
     /** Returns true for a node's control plane, which may send lifecycle commands. */
     boolean isNode();
 

@@ -73,7 +73,7 @@ final class Compactor {
         }
         long compactRevision = Math.max(submittedRevision, keys.getCompactRevision());
         if (targetRevision > compactRevision) {
-            targetRevision = Math.min(targetRevision, findOldestNeededRevision(maxRecentBytes));
+            targetRevision = Math.min(targetRevision, pins.getOldestPinnedRevision());
         }
         if (keys.history.getBytesFrom(0) > limits.pinnedBytes()) {
             boolean isPinned = pins.getOldestPinnedRevision() != HistoryPins.NO_REVISION;
@@ -124,20 +124,6 @@ final class Compactor {
             expiredRevision = samples.removeFirst().revision();
         }
         unsampledPeakKeyBytes = 0;
-    }
-
-    /**
-     * Returns the revision that is {@code marginBytes} before the oldest pin. A watch pins what has not been sent, but
-     * resumes after what its client has received.
-     */
-    private long findOldestNeededRevision(long marginBytes) {
-        long pinnedRevision = pins.getOldestPinnedRevision();
-        if (pinnedRevision == HistoryPins.NO_REVISION) {
-            return pinnedRevision;
-        }
-        History history = keys.history;
-        int index = history.findSuffix(history.getBytesFrom(history.findRevision(pinnedRevision)) + marginBytes);
-        return index == 0 ? 0 : history.getRevision(index - 1);
     }
 
     /** Returns the revision whose compaction brings the history within the sum of the limits, or 0 if it is within it. */

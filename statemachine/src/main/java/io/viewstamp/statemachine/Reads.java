@@ -9,12 +9,14 @@ import io.viewstamp.protocol.ListShardSetsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionInfo;
+import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves reads and streams from the state that this replica has executed, once that state is confirmed as current. */
@@ -127,6 +129,22 @@ final class Reads {
         };
     }
 
+    private static boolean mayHaveLargeResponse(Request request) {
+        return switch (request.getBodyCase()) {
+            case RANGE -> !request.getRange().getRangeEnd().isEmpty();
+            case READ_TXN -> mayReturnManyKeys(request.getReadTxn());
+            default -> isScan(request);
+        };
+    }
+
+    private static boolean mayReturnManyKeys(TxnRequest txn) {
+        return Stream.concat(txn.getSuccessList().stream(), txn.getFailureList().stream())
+                .anyMatch(operation -> operation.hasTxn()
+                        ? mayReturnManyKeys(operation.getTxn())
+                        : !operation.getRange().getRangeEnd().isEmpty()
+                                && operation.getRange().getLimit() != 1);
+    }
+
     private void answerGets(ClientRequest request, Caller caller) {
         try {
             state.checkActive();
@@ -172,7 +190,7 @@ final class Reads {
         }
         state.checkActive();
         FeatureUpgrade.checkRequest(request, state.featureLevel, context);
-        if (!request.getRange().getRangeEnd().isEmpty() && !caller.isWritable()) {
+        if (mayHaveLargeResponse(request) && !caller.isWritable()) {
             throw RequestException.newOverloaded("the connection has not read its earlier responses");
         }
         return switch (request.getBodyCase()) {

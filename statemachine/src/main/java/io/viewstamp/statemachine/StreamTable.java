@@ -51,9 +51,11 @@ final class StreamTable {
             throw new RequestException(
                     FailureCode.INVALID_ARGUMENT, "id=" + request.getId() + " is that of an open stream");
         }
-        if (streamCount >= MAX_STREAM_COUNT) {
+        // A session without its stream of grants would hold elections that it does not know of.
+        int maxStreamCount = request.hasWatchGrants() ? 2 * MAX_STREAM_COUNT : MAX_STREAM_COUNT;
+        if (streamCount >= maxStreamCount) {
             throw new RequestException(
-                    FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + MAX_STREAM_COUNT + " streams");
+                    FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + maxStreamCount + " streams");
         }
         String shortage = request.hasWatchGrants() ? null : context.findStreamShortage();
         if (shortage != null) {
@@ -171,7 +173,7 @@ final class StreamTable {
     }
 
     void onApplied(Effects effects) {
-        if (watches.isRevisionLarge()) {
+        if (watches.isRevisionLarge(effects.keyChangeCount)) {
             watches.publishLargeRevision(effects.keyChangeCount, this::scheduleCatchUp);
         } else if (effects.keyChangeCount > 0) {
             watches.publishChanges(effects.keyChangeCount);

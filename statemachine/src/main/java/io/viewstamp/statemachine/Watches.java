@@ -26,13 +26,17 @@ import org.jspecify.annotations.Nullable;
  * so the number of responses follows the iterations and not the writes.
  *
  * <p>Watches that are behind share their scans of the history. After a failover all of them are, and one scan each would
- * take longer than the history is kept. A revision whose entry took several steps reaches its watches in the same way.
+ * take longer than the history is kept. A revision whose entry took several steps, or that has too many events for all
+ * groups together, reaches its watches in the same way.
  */
 final class Watches {
     private static final int MAX_WATCHES_PER_STEP = 256;
     private static final int MAX_BYTES_PER_STEP = 4 * 1024 * 1024;
     /** A response that has reached this size gets no further revision. */
     private static final int MAX_BATCH_BYTES = 64 * 1024;
+
+    /** Bounds the events in the unsent responses of all groups, which overlapping ranges multiply. */
+    private static final int MAX_UNFLUSHED_EVENT_COUNT = 128 * 1024;
 
     private static final int MAX_MISSED_PROGRESS_ROUNDS = 4;
 
@@ -73,15 +77,34 @@ final class Watches {
                 }
             }
         }
+    }
 
-        Event toEvent(History.Change change) {
-            Event.Builder event = Event.newBuilder()
-                    .setDeleted(Records.isTombstone(change.record))
-                    .setKeyValue(Records.toKeyValue(change.record, true));
-            if (parameters.getWithPrevious() && change.previous != null) {
-                event.setPrevious(Records.toKeyValue(change.previous, true));
+    /** The event of one change, which all groups share. */
+    private static final class SharedEvent {
+        final History.Change change;
+        private @Nullable Event event;
+        private @Nullable Event eventWithPrevious;
+
+        SharedEvent(History.Change change) {
+            this.change = change;
+        }
+
+        Event getEvent(Group group) {
+            if (event == null) {
+                event = Event.newBuilder()
+                        .setDeleted(Records.isTombstone(change.record))
+                        .setKeyValue(Records.toKeyValue(change.record, true))
+                        .build();
             }
-            return event.build();
+            if (!group.parameters.getWithPrevious() || change.previous == null) {
+                return event;
+            }
+            if (eventWithPrevious == null) {
+                eventWithPrevious = event.toBuilder()
+                        .setPrevious(Records.toKeyValue(change.previous, true))
+                        .build();
+            }
+            return eventWithPrevious;
         }
     }
 
@@ -101,6 +124,7 @@ final class Watches {
     private final Set<Group> affectedGroups = new LinkedHashSet<>();
 
     private int markedChangeCount;
+    private int unflushedEventCount;
 
     /** Those with {@link Watch#withheldEvents}. The first always continues, so that retries cannot starve all. */
     private final LinkedHashSet<Watch> withholdingWatches = new LinkedHashSet<>();
@@ -136,9 +160,12 @@ final class Watches {
         if (groups.isEmpty()) {
             return;
         }
+        if (unflushedEventCount > MAX_UNFLUSHED_EVENT_COUNT) {
+            flushResponses();
+        }
         for (int index = keys.history.getChangeCount() - changeCount; index < keys.history.getChangeCount(); index++) {
-            History.Change change = keys.history.getChange(index);
-            groupIndex.forEachMatch(change.record, group -> addEvent(group, change));
+            SharedEvent event = new SharedEvent(keys.history.getChange(index));
+            groupIndex.forEachMatch(event.change.record, group -> addEvent(group, event));
         }
     }
 
@@ -153,8 +180,19 @@ final class Watches {
         markedChangeCount = Math.max(markedChangeCount, changeCount);
     }
 
-    boolean isRevisionLarge() {
-        return markedChangeCount > 0;
+    /** Returns true if the current revision, with its {@code changeCount} changes, needs {@link #publishLargeRevision}. */
+    boolean isRevisionLarge(int changeCount) {
+        if (markedChangeCount > 0 || (long) changeCount * groups.size() <= MAX_UNFLUSHED_EVENT_COUNT) {
+            return markedChangeCount > 0;
+        }
+        int[] eventCount = {0};
+        int endIndex = keys.history.getChangeCount();
+        for (int index = endIndex - changeCount;
+                index < endIndex && eventCount[0] <= MAX_UNFLUSHED_EVENT_COUNT;
+                index++) {
+            groupIndex.forEachMatch(keys.history.getKeyRecord(index), _ -> eventCount[0]++);
+        }
+        return eventCount[0] > MAX_UNFLUSHED_EVENT_COUNT;
     }
 
     /** Leaves the affected watches behind the current revision; {@code changeCount} is 0 after a rollback. */
@@ -179,9 +217,11 @@ final class Watches {
     void flushResponses() {
         unflushedGroups.forEach(Group::flushResponse);
         unflushedGroups.clear();
+        unflushedEventCount = 0;
     }
 
-    private void addEvent(Group group, History.Change change) {
+    private void addEvent(Group group, SharedEvent sharedEvent) {
+        History.Change change = sharedEvent.change;
         if (!group.includesType(change)) {
             return;
         }
@@ -197,16 +237,27 @@ final class Watches {
             }
             unflushedGroups.add(group);
         }
-        Event event = group.toEvent(change);
+        Event event = sharedEvent.getEvent(group);
+        unflushedEventCount++;
         group.responseBytes += event.getSerializedSize();
         group.response.addEvents(event).setCompleteRevision(change.revision).setRevision(change.revision);
     }
 
-    /** Advances the resume revision of silent watches before compaction reaches it; called about once a second. */
+    /**
+     * Advances the resume revision of silent watches before compaction reaches it; called about once a second. A response
+     * may not arrive, so the revision from which its watch would then resume stays pinned.
+     */
     void reportProgress() {
         long middleRevision = keys.getCompactRevision() + (keys.getRevision() - keys.getCompactRevision()) / 2;
+        long resumeRevision = HistoryPins.NO_REVISION;
+        long laggingRevision = HistoryPins.NO_REVISION;
         for (Group group : groups.values()) {
             for (Watch watch : group.watches) {
+                if (!watch.isBehind) {
+                    resumeRevision = Math.min(resumeRevision, watch.nextRevision);
+                } else if (watch.missedRoundCount == 0) {
+                    laggingRevision = Math.min(laggingRevision, watch.nextRevision);
+                }
                 watch.recentlySentBytes /= 2;
                 boolean isDue =
                         ++watch.missedRoundCount > MAX_MISSED_PROGRESS_ROUNDS || watch.nextRevision <= middleRevision;
@@ -215,6 +266,21 @@ final class Watches {
                 }
             }
         }
+        if (resumeRevision != HistoryPins.NO_REVISION) {
+            pins.addUnownedPin(resumeRevision, options.getPinTimeoutMillis());
+        }
+        if (laggingRevision != HistoryPins.NO_REVISION) {
+            pinBufferedEvents(laggingRevision);
+        }
+    }
+
+    /** On a slow connection, the events before {@code unsentRevision} can stay in buffers for longer than a pin lasts. */
+    private void pinBufferedEvents(long unsentRevision) {
+        History history = keys.history;
+        int index = history.findSuffix(
+                history.getBytesFrom(history.findRevision(unsentRevision)) + options.maxHistoryBytes());
+        pins.addUnownedPin(
+                index == 0 ? keys.getCompactRevision() : history.getRevision(index - 1), options.getPinTimeoutMillis());
     }
 
     /** The watches of one group in a {@link CatchUpStep}, and their events. */
@@ -324,9 +390,10 @@ final class Watches {
             }
             History.Change change = keys.history.getChange(index);
             copiedBytes += change.previous == null ? 0 : change.previous.length;
+            SharedEvent sharedEvent = new SharedEvent(change);
             for (Recipients recipients : matches) {
                 if (recipients.group.includesType(change)) {
-                    Event event = recipients.group.toEvent(change);
+                    Event event = sharedEvent.getEvent(recipients.group);
                     responseBytes += (long) event.getSerializedSize() * recipients.watches.size();
                     recipients.events.add(event);
                     recipients.changeIndexes.add(index);
@@ -377,6 +444,7 @@ final class Watches {
                     Watches.this::createGroup);
             group.watches.add(this);
             pins.releasePin(new SuspendedWatch(caller, group.parameters));
+            pins.addUnownedPin(nextRevision, options.getPinTimeoutMillis());
             updateLag();
             sendResponse(WatchResponse.newBuilder(), nextRevision - 1);
         }
@@ -391,6 +459,7 @@ final class Watches {
             pins.releasePin(this);
             if (isBehind || recentlySentBytes >= MIN_BACKLOG_BYTES) {
                 pins.addPin(new SuspendedWatch(caller, group.parameters), nextRevision);
+                pinBufferedEvents(nextRevision);
             }
             if (group.watches.remove(this) && group.watches.isEmpty()) {
                 removeGroup(group);

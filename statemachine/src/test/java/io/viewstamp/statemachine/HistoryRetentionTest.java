@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryRetentionTest {
     private static final int KEY_COUNT = 100;
     private static final long MAX_HISTORY_BYTES = 16_000;
+    /** The pin timeout after a watch's last response, one round of progress reports, and the rounding of the expiry. */
+    private static final long WATCH_PIN_MILLIS = 31_500;
 
     private final TestGroup group =
             TestGroup.createActive(new NamespaceOptions(MAX_HISTORY_BYTES, 300_000, 10, 10_000, 10_000), 0);
@@ -142,7 +144,7 @@ class HistoryRetentionTest {
             group.primary.onCallerWritable(caller);
         }
         assertThat(caller.getEvents()).hasSize(KEY_COUNT);
-        assertHistoryIsUnpinnedAfter(0);
+        assertHistoryIsUnpinnedAfter(WATCH_PIN_MILLIS);
     }
 
     @Test
@@ -151,7 +153,7 @@ class HistoryRetentionTest {
         caller.responseLimit = 1;
         overwriteKeys(20_000);
         overwriteKeys(0);
-        assertHistoryIsUnpinnedAfter(11_000);
+        assertHistoryIsUnpinnedAfter(WATCH_PIN_MILLIS - 20_000);
     }
 
     @Test
@@ -166,7 +168,7 @@ class HistoryRetentionTest {
         group.send(watch("k", "l", resumeRevision), caller);
         group.runUntilIdle();
         assertThat(caller.getEvents()).hasSize(5 + KEY_COUNT);
-        assertHistoryIsUnpinnedAfter(6000);
+        assertHistoryIsUnpinnedAfter(WATCH_PIN_MILLIS);
     }
 
     @Test
@@ -200,7 +202,7 @@ class HistoryRetentionTest {
         group.execute(put("other", ""));
         group.advanceTime(25_000);
         assertThat(group.openStream(watch("k", "l", revision)).getEvents()).hasSize(KEY_COUNT);
-        assertHistoryIsUnpinnedAfter(10_000);
+        assertHistoryIsUnpinnedAfter(WATCH_PIN_MILLIS);
     }
 
     @Test
@@ -215,5 +217,22 @@ class HistoryRetentionTest {
         small.advanceTime(1000);
         assertThat(small.backup.getInfo().getCompactRevision()).isGreaterThan(2);
         small.restoreBackup();
+    }
+
+    @Test
+    void currentWatchResumesAfterItsResponsesWereLost() {
+        TestCaller lost = group.openStream(watch("idle", "", 0));
+        group.advanceTime(60_000);
+        long resumeRevision = group.getRevision() + 1;
+        for (int second = 0; second < 25; second++) {
+            overwriteKeys(1_000);
+            if (second == 15) {
+                group.primary.onCallerClosed(lost);
+            }
+        }
+        assertThat(group.primary.getInfo().getCompactRevision()).isLessThanOrEqualTo(resumeRevision);
+
+        overwriteKeys(31_000);
+        assertThat(group.primary.getHistoryBytes()).isLessThanOrEqualTo(MAX_HISTORY_BYTES);
     }
 }

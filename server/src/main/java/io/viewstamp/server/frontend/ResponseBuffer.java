@@ -26,6 +26,8 @@ final class ResponseBuffer {
     private static final int MESSAGE_OVERHEAD_BYTES = 160;
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    private record QueuedResponse(ClientResponse response, long heapBytes) {}
+
     private final FramedChannel channel;
     private final Loop loop;
     private final ResourceBudget heapBudget;
@@ -34,7 +36,7 @@ final class ResponseBuffer {
     private final Runnable onDrained;
 
     /** The connection reads nothing while there are any. */
-    private final ArrayDeque<ClientResponse> backlog = new ArrayDeque<>(0);
+    private final ArrayDeque<QueuedResponse> backlog = new ArrayDeque<>(0);
 
     private long backlogBytes;
 
@@ -72,8 +74,9 @@ final class ResponseBuffer {
         if (writable && tryWrite(response)) {
             return;
         }
+        long heapBytes = response.getSerializedSize() + MESSAGE_OVERHEAD_BYTES * (1L + response.countElements());
         // A read has changed nothing, so its result can be withdrawn.
-        String refusal = response.isKeyRead() ? findRefusal(response, writable) : null;
+        String refusal = response.isRead() ? findRefusal(heapBytes, writable) : null;
         if (refusal != null) {
             send(ClientResponse.fromMessage(Failures.createOverloaded(response.getId(), refusal)));
             return;
@@ -81,26 +84,20 @@ final class ResponseBuffer {
         if (backlog.isEmpty()) {
             channel.getConnection().setReading(false);
         }
-        backlog.add(response.retain());
-        addBacklogBytes(estimateHeapBytes(response));
+        backlog.add(new QueuedResponse(response.retain(), heapBytes));
+        addBacklogBytes(heapBytes);
         schedulePoll();
     }
 
-    private @Nullable String findRefusal(ClientResponse result, boolean writable) {
+    private @Nullable String findRefusal(long heapBytes, boolean writable) {
         if (isBacklogFull()) {
             return "the client does not read its responses fast enough";
-        } else if (result.getSerializedSize() < UNCHARGED_BYTES) {
+        } else if (heapBytes < UNCHARGED_BYTES) {
             return null;
         } else if (writable) {
             return sendBudget.describeRefusal();
         }
-        return heapBudget.getUsed() + estimateHeapBytes(result) > heapBudget.getLimit()
-                ? heapBudget.describeRefusal()
-                : null;
-    }
-
-    private static long estimateHeapBytes(ClientResponse response) {
-        return response.getSerializedSize() + MESSAGE_OVERHEAD_BYTES * (1L + response.getKeyValueCount());
+        return heapBudget.getUsed() + heapBytes > heapBudget.getLimit() ? heapBudget.describeRefusal() : null;
     }
 
     private void addBacklogBytes(long bytes) {
@@ -131,8 +128,10 @@ final class ResponseBuffer {
     }
 
     void drainBacklog() {
-        while (!backlog.isEmpty() && channel.getConnection().isWritable() && tryWrite(backlog.element())) {
-            addBacklogBytes(-estimateHeapBytes(backlog.remove()));
+        while (!backlog.isEmpty()
+                && channel.getConnection().isWritable()
+                && tryWrite(backlog.element().response())) {
+            addBacklogBytes(-backlog.remove().heapBytes());
         }
         if (backlog.isEmpty()) {
             channel.getConnection().setReading(true);

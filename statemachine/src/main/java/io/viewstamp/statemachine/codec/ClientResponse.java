@@ -31,12 +31,13 @@ public abstract class ClientResponse {
         return null;
     }
 
-    /** Returns true for the result of a range or of a read-only transaction. */
-    public boolean isKeyRead() {
+    /** Returns true for the result of a request that changes nothing and opens no stream. */
+    public boolean isRead() {
         return false;
     }
 
-    public int getKeyValueCount() {
+    /** Returns the number of repeated elements, whose objects take several times their encoded size. */
+    public int countElements() {
         return 0;
     }
 
@@ -102,13 +103,19 @@ public abstract class ClientResponse {
         }
 
         @Override
-        public boolean isKeyRead() {
-            return message.hasRange() || message.hasReadTxn();
+        public boolean isRead() {
+            return switch (message.getBodyCase()) {
+                case RANGE, READ_TXN, GET_SESSION, GET_SHARD_SET, LIST_SESSIONS, LIST_SHARD_SETS, LIST_ELECTIONS ->
+                    true;
+                case ADMIN ->
+                    message.getAdmin().hasStatus() || message.getAdmin().hasNamespaces();
+                default -> false;
+            };
         }
 
         @Override
-        public int getKeyValueCount() {
-            return message.getRange().getKeyValuesCount();
+        public int countElements() {
+            return ResponseElements.countElements(message);
         }
 
         /** The response to a forwarded request already has the primary's delays. The last value of a field overrides them. */

@@ -52,7 +52,7 @@ final class GetResponse extends ClientResponse {
     }
 
     @Override
-    public boolean isKeyRead() {
+    public boolean isRead() {
         return true;
     }
 
