@@ -11,10 +11,12 @@ final class BufferBudget {
     /** What a reservation holds beyond this size has the priority {@link Priority#LARGE_MESSAGE}. */
     private static final long MAX_SMALL_BYTES = 32 * 1024;
 
-    /** Each priority but the lowest may use this fraction of the limit even while others have exhausted the budget. */
+    /** Each priority of calls may use this fraction of the limit even while others have exhausted the budget. */
     private static final int GUARANTEED_SHARE_DIVISOR = 16;
 
     enum Priority {
+        /** Has only its guaranteed share. */
+        UNAUTHENTICATED_CALL(0),
         LARGE_MESSAGE(0.75),
         /** Watches, observations and waits for a lock. */
         LONG_CALL(0.875),
@@ -38,6 +40,14 @@ final class BufferBudget {
 
     Reservation createReservation(Priority priority) {
         return new Reservation(priority);
+    }
+
+    long getGuaranteedShareBytes() {
+        return budget.getLimit() / GUARANTEED_SHARE_DIVISOR;
+    }
+
+    String describeRefusal() {
+        return budget.describeRefusal();
     }
 
     long getRefusalCount() {
@@ -123,8 +133,7 @@ final class BufferBudget {
         }
 
         private boolean isWithinGuaranteedShare(long addedBytes) {
-            return usedBytesByPriority.get(priority.ordinal()) + addedBytes
-                    <= budget.getLimit() / GUARANTEED_SHARE_DIVISOR;
+            return usedBytesByPriority.get(priority.ordinal()) + addedBytes <= getGuaranteedShareBytes();
         }
     }
 }

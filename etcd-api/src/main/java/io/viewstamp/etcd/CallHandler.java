@@ -7,12 +7,12 @@ import java.util.function.Consumer;
 
 /** The server's side of one call. After the first message, it receives only those that it requests from {@link #call}. */
 abstract class CallHandler<Q, R> {
-    final EtcdCall<Q, R> call;
+    final EtcdCall<R> call;
 
     private boolean hasSentHeaders;
     private boolean isEnded;
 
-    CallHandler(EtcdCall<Q, R> call) {
+    CallHandler(EtcdCall<R> call) {
         this.call = call;
     }
 

@@ -1,6 +1,7 @@
 package io.viewstamp.etcd;
 
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.viewstamp.etcd.BufferBudget.Priority;
@@ -8,9 +9,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes gRPC's events to a handler, which exists only once the call's namespace has been found. */
-final class CallListener<Q, R> extends ServerCall.Listener<Q> {
-    final EtcdCall<Q, R> call;
+final class CallListener<Q, R> extends ServerCall.Listener<EncodedRequest> {
+    final EtcdCall<R> call;
     final ClientConnection connection;
+    private final MethodDescriptor<Q, R> method;
     private final Consumer<Q> accessCheck;
     private @Nullable CallHandler<Q, R> handler;
 
@@ -25,7 +27,9 @@ final class CallListener<Q, R> extends ServerCall.Listener<Q> {
     private boolean isHalfClosed;
     private boolean isEnded;
 
-    private CallListener(EtcdCall<Q, R> call, ClientConnection connection, Consumer<Q> accessCheck) {
+    private CallListener(
+            EtcdCall<R> call, ClientConnection connection, MethodDescriptor<Q, R> method, Consumer<Q> accessCheck) {
+        this.method = method;
         this.call = call;
         this.connection = connection;
         this.accessCheck = accessCheck;
@@ -33,14 +37,21 @@ final class CallListener<Q, R> extends ServerCall.Listener<Q> {
 
     /** Registers a call and requests its first message, or throws if the budget has no room for it. */
     static <Q, R> CallListener<Q, R> admitCall(
-            ServerCall<Q, R> call, Metadata headers, Priority priority, Consumer<Q> accessCheck) {
+            MethodDescriptor<Q, R> method,
+            ServerCall<EncodedRequest, R> call,
+            Metadata headers,
+            Priority priority,
+            Consumer<Q> accessCheck) {
         ClientConnection connection = call.getAttributes().get(ClientConnection.ATTRIBUTE);
-        if (connection == null || connection.loopConnections.isStopping()) {
+        if (connection == null || !connection.channel.isOpen() || connection.loopConnections.isStopping()) {
             throw EtcdErrors.SERVER_STOPPED.asRuntimeException();
         }
+        connection.checkEmptyCallCount();
         CallListener<Q, R> listener = new CallListener<>(
-                new EtcdCall<>(call, headers, connection.loopConnections, priority), connection, accessCheck);
+                new EtcdCall<>(call, headers, connection.loopConnections, priority), connection, method, accessCheck);
         connection.calls.add(listener);
+        connection.emptyCalls.add(listener);
+        connection.limitUnauthenticatedBytes();
         RequestMeter.setListener(listener::onRequestBytes);
         call.request(1);
         return listener;
@@ -56,7 +67,7 @@ final class CallListener<Q, R> extends ServerCall.Listener<Q> {
         earlyRequest = null;
         newHandler.onStart();
         if (request != null) {
-            onMessage(request);
+            deliverRequest(newHandler, request);
         }
         if (missedHalfClose) {
             onHalfClose();
@@ -75,23 +86,39 @@ final class CallListener<Q, R> extends ServerCall.Listener<Q> {
     private void onRequestBytes(long byteCount) {
         try {
             call.onRequestBytes(byteCount);
+            connection.limitUnauthenticatedBytes();
         } catch (RuntimeException e) {
             failCall(e);
         }
     }
 
     @Override
-    public void onMessage(Q request) {
+    public void onMessage(EncodedRequest encoded) {
         hasRequest = true;
-        if (handler == null) {
-            earlyRequest = isEnded ? null : request;
+        connection.emptyCalls.remove(this);
+        if (isEnded || (handler != null && handler.isEnded())) {
             return;
         }
+        Q request;
+        try {
+            request = encoded.parseMessage(method, call::reserveParsedRequest);
+        } catch (RuntimeException e) {
+            failCall(e);
+            return;
+        }
+        if (handler == null) {
+            earlyRequest = request;
+        } else {
+            deliverRequest(handler, request);
+        }
+    }
+
+    private void deliverRequest(CallHandler<Q, R> target, Q request) {
         call.onRequestComplete();
         try {
-            if (!handler.isEnded()) {
+            if (!target.isEnded()) {
                 accessCheck.accept(request);
-                handler.onRequest(request);
+                target.onRequest(request);
             }
         } catch (RuntimeException e) {
             failCall(e);
@@ -133,6 +160,8 @@ final class CallListener<Q, R> extends ServerCall.Listener<Q> {
         isEnded = true;
         earlyRequest = null;
         connection.calls.remove(this);
+        connection.emptyCalls.remove(this);
         call.onStreamClosed();
+        connection.limitUnauthenticatedBytes();
     }
 }

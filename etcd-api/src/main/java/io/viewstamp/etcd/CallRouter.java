@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** The table of methods, and the path of every call: namespace selection, authorization, then its handler. */
 final class CallRouter extends HandlerRegistry {
     private interface HandlerFactory<Q, R> {
-        CallHandler<Q, R> createHandler(EtcdCall<Q, R> call, Keyspace keyspace, Metadata headers);
+        CallHandler<Q, R> createHandler(EtcdCall<R> call, Keyspace keyspace, Metadata headers);
     }
+
+    /** A user name and a token. */
+    private static final int MAX_AUTHENTICATE_BYTES = 16 * 1024;
 
     private final NamespaceSelector selector;
     private final Authorizer authorizer;
@@ -37,7 +40,9 @@ final class CallRouter extends HandlerRegistry {
         if (secured) {
             methods.put(
                     EtcdMethods.AUTHENTICATE.getFullMethodName(),
-                    ServerMethodDefinition.create(EtcdMethods.AUTHENTICATE, CallRouter::startAuthenticate));
+                    ServerMethodDefinition.create(
+                            EncodedRequest.deferParsing(EtcdMethods.AUTHENTICATE, MAX_AUTHENTICATE_BYTES),
+                            CallRouter::startAuthenticate));
         }
 
         addMethod(
@@ -50,7 +55,7 @@ final class CallRouter extends HandlerRegistry {
                         _ -> Access.READ,
                         (view, range) -> new RangeCall(view, range, call::reserveResponse).readRange()));
         addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
-        addUnary(EtcdMethods.DELETE_RANGE, _ -> Access.WRITE, KeyCalls::deleteRange);
+        addRelease(EtcdMethods.DELETE_RANGE, ReleaseCall::deleteRange);
         addUnary(EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, KeyCalls::executeTxn);
         addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
         addMethod(
@@ -60,7 +65,7 @@ final class CallRouter extends HandlerRegistry {
                 (call, keyspace, _) -> new WatchHandler(call, keyspace));
 
         addUnary(EtcdMethods.LEASE_GRANT, _ -> Access.WRITE, LeaseCalls::grantLease);
-        addUnary(EtcdMethods.LEASE_REVOKE, _ -> Access.WRITE, LeaseCalls::revokeLease);
+        addRelease(EtcdMethods.LEASE_REVOKE, ReleaseCall::revokeLease);
         addUnary(EtcdMethods.LEASE_TIME_TO_LIVE, _ -> Access.READ, LeaseCalls::describeLease);
         addUnary(EtcdMethods.LEASE_LEASES, _ -> Access.READ, (keyspace, _) -> LeaseCalls.listLeases(keyspace));
         addMethod(
@@ -74,14 +79,14 @@ final class CallRouter extends HandlerRegistry {
                 Priority.LONG_CALL,
                 _ -> Access.WRITE,
                 (call, keyspace, _) -> new QueueHandler.Lock(call, keyspace));
-        addUnary(EtcdMethods.UNLOCK, _ -> Access.WRITE, QueueCalls::releaseLock);
+        addRelease(EtcdMethods.UNLOCK, ReleaseCall::releaseLock);
         addMethod(
                 EtcdMethods.CAMPAIGN,
                 Priority.LONG_CALL,
                 _ -> Access.WRITE,
                 (call, keyspace, _) -> new QueueHandler.Campaign(call, keyspace));
         addUnary(EtcdMethods.PROCLAIM, _ -> Access.WRITE, QueueCalls::proclaimValue);
-        addUnary(EtcdMethods.RESIGN, _ -> Access.WRITE, QueueCalls::resignLeadership);
+        addRelease(EtcdMethods.RESIGN, ReleaseCall::resignLeadership);
         addUnary(EtcdMethods.LEADER, _ -> Access.READ, QueueCalls::getLeader);
         addMethod(
                 EtcdMethods.OBSERVE,
@@ -144,6 +149,19 @@ final class CallRouter extends HandlerRegistry {
                 (call, keyspace, _) -> new UnaryHandler<>(call, keyspace, classifier, function));
     }
 
+    private <Q, R> void addRelease(
+            MethodDescriptor<Q, R> method, BiFunction<ReleaseCall, Q, CompletableFuture<R>> function) {
+        addMethod(
+                method,
+                Priority.SHORT_CALL,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new UnaryHandler<>(
+                        call,
+                        keyspace,
+                        _ -> Access.WRITE,
+                        (view, request) -> function.apply(new ReleaseCall(view, call), request)));
+    }
+
     private <Q, R> void addMethod(
             MethodDescriptor<Q, R> method,
             Priority priority,
@@ -152,11 +170,13 @@ final class CallRouter extends HandlerRegistry {
         methods.put(
                 method.getFullMethodName(),
                 ServerMethodDefinition.create(
-                        method, (call, headers) -> startCall(call, headers, priority, classifier, factory)));
+                        EncodedRequest.deferParsing(method, EtcdServer.MAX_MESSAGE_BYTES),
+                        (call, headers) -> startCall(method, call, headers, priority, classifier, factory)));
     }
 
-    private <Q, R> ServerCall.Listener<Q> startCall(
-            ServerCall<Q, R> call,
+    private <Q, R> ServerCall.Listener<EncodedRequest> startCall(
+            MethodDescriptor<Q, R> method,
+            ServerCall<EncodedRequest, R> call,
             Metadata headers,
             Priority priority,
             Function<Q, Access> classifier,
@@ -168,6 +188,7 @@ final class CallRouter extends HandlerRegistry {
             // Every call needs this much, and a caller without it must not learn whether the namespace exists.
             authorizer.checkAccess(call.getAttributes(), headers, namespace, Access.READ);
             listener = CallListener.admitCall(
+                    method,
                     call,
                     headers,
                     priority,
@@ -187,11 +208,11 @@ final class CallRouter extends HandlerRegistry {
     }
 
     /** Authenticate has no namespace. */
-    private static ServerCall.Listener<Etcd.AuthenticateRequest> startAuthenticate(
-            ServerCall<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> call, Metadata headers) {
+    private static ServerCall.Listener<EncodedRequest> startAuthenticate(
+            ServerCall<EncodedRequest, Etcd.AuthenticateResponse> call, Metadata headers) {
         try {
-            CallListener<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> listener =
-                    CallListener.admitCall(call, headers, Priority.SHORT_CALL, _ -> {});
+            CallListener<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> listener = CallListener.admitCall(
+                    EtcdMethods.AUTHENTICATE, call, headers, selectAuthenticatePriority(call), _ -> {});
             listener.attachHandler(new CallHandler<>(listener.call) {
                 @Override
                 void onRequest(Etcd.AuthenticateRequest request) {
@@ -202,6 +223,11 @@ final class CallRouter extends HandlerRegistry {
         } catch (StatusRuntimeException | ViewstampException e) {
             return rejectCall(call, e);
         }
+    }
+
+    private static Priority selectAuthenticatePriority(ServerCall<?, ?> call) {
+        ClientConnection connection = call.getAttributes().get(ClientConnection.ATTRIBUTE);
+        return connection != null && connection.isAuthenticated() ? Priority.SHORT_CALL : Priority.UNAUTHENTICATED_CALL;
     }
 
     private static <Q> ServerCall.Listener<Q> rejectCall(ServerCall<Q, ?> call, Throwable error) {

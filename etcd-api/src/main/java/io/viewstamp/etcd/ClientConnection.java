@@ -3,6 +3,7 @@ package io.viewstamp.etcd;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.Attributes;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,11 +13,14 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.etcd.BufferBudget.Priority;
 import io.viewstamp.etcd.BufferBudget.Reservation;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.security.Authenticator;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of an etcd client: its open calls, the input that no call has requested, and its transfer rate. */
@@ -27,11 +31,19 @@ final class ClientConnection extends ChannelDuplexHandler {
     /** A connection is stalled if, at its present rate, its transfers would take more intervals than this. */
     private static final int MAX_TRANSFER_INTERVAL_COUNT = 12;
 
+    /** Applies while buffers are short. */
+    private static final int MAX_EMPTY_CALL_COUNT = 128;
+
     final Channel channel;
     final LoopConnections loopConnections;
     final @Nullable Authenticator authenticator;
     final Set<CallListener<?, ?>> calls = new HashSet<>();
+    /** The calls whose first message has not arrived. */
+    final Set<CallListener<?, ?>> emptyCalls = new HashSet<>();
+
     private final Reservation unrequestedInput;
+    private boolean isAuthenticated;
+    private @Nullable ClientPings pings;
     private long transferredBytes;
     private long pendingBytesAtIntervalStart;
 
@@ -39,7 +51,44 @@ final class ClientConnection extends ChannelDuplexHandler {
         this.channel = channel;
         this.loopConnections = loopConnections;
         this.authenticator = authenticator;
+        isAuthenticated = authenticator == null;
         unrequestedInput = loopConnections.budget.createReservation(Priority.SHORT_CALL);
+    }
+
+    boolean isAuthenticated() {
+        return isAuthenticated;
+    }
+
+    void onAuthenticated() {
+        if (!isAuthenticated) {
+            isAuthenticated = true;
+            loopConnections.unauthenticatedConnections.setHeldBytes(this, 0);
+        }
+    }
+
+    /** May close this connection or another one without a credential. */
+    void limitUnauthenticatedBytes() {
+        if (!isAuthenticated && channel.isOpen()) {
+            loopConnections.unauthenticatedConnections.setHeldBytes(this, sumPendingBytes());
+        }
+    }
+
+    /** Throws if calls that cost their client only a header would take the buffers that others need. */
+    void checkEmptyCallCount() {
+        if (emptyCalls.size() >= MAX_EMPTY_CALL_COUNT && loopConnections.budget.isNearlyExhausted()) {
+            throw ViewstampException.of(FailureCode.OVERLOADED, loopConnections.budget.describeRefusal());
+        }
+    }
+
+    /** Completes once every frame that the client had sent by now has been handled. */
+    CompletableFuture<Boolean> startRoundTrip() {
+        if (!channel.isOpen()) {
+            return CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException());
+        }
+        if (pings == null) {
+            pings = new ClientPings(channel, channel.pipeline().get(Http2ConnectionHandler.class));
+        }
+        return pings.startRoundTrip();
     }
 
     @Override
@@ -50,6 +99,7 @@ final class ClientConnection extends ChannelDuplexHandler {
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         loopConnections.removeConnection(this);
+        loopConnections.unauthenticatedConnections.setHeldBytes(this, 0);
         unrequestedInput.close();
     }
 
@@ -63,6 +113,11 @@ final class ClientConnection extends ChannelDuplexHandler {
     public void channelReadComplete(ChannelHandlerContext context) {
         context.fireChannelReadComplete();
         reserveUnrequestedInput();
+        limitUnauthenticatedBytes();
+        if (!isAuthenticated && !channel.isWritable()) {
+            // The unread refusals are in no budget.
+            closeChannel();
+        }
     }
 
     /** HTTP/2 writes only what the socket and the client's flow-control window accept. */
@@ -86,13 +141,18 @@ final class ClientConnection extends ChannelDuplexHandler {
         }
     }
 
-    /** Starts the next interval, and returns true if the connection was stalled in the last one. */
-    boolean finishInterval() {
-        reserveUnrequestedInput();
+    private long sumPendingBytes() {
         long pendingBytes = unrequestedInput.getSizeBytes();
         for (CallListener<?, ?> listener : calls) {
             pendingBytes += listener.call.getTransferBytes();
         }
+        return pendingBytes;
+    }
+
+    /** Starts the next interval, and returns true if the connection was stalled in the last one. */
+    boolean finishInterval() {
+        reserveUnrequestedInput();
+        long pendingBytes = sumPendingBytes();
         boolean isStalled =
                 transferredBytes * MAX_TRANSFER_INTERVAL_COUNT < Math.min(pendingBytes, pendingBytesAtIntervalStart);
         pendingBytesAtIntervalStart = pendingBytes;

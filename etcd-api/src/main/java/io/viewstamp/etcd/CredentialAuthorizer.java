@@ -6,7 +6,6 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.security.AuthenticationException;
-import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.Principal;
 import io.viewstamp.security.Right;
 import java.util.Objects;
@@ -54,12 +53,13 @@ final class CredentialAuthorizer implements Authorizer {
 
     private static Principal authenticateCaller(Attributes connection, String token) {
         ClientConnection client = connection.get(ClientConnection.ATTRIBUTE);
-        Authenticator authenticator = client == null ? null : client.authenticator;
-        if (authenticator == null) {
+        if (client == null || client.authenticator == null) {
             throw createFailure("the connection has closed");
         }
         try {
-            return authenticator.authenticateClient(token);
+            Principal principal = client.authenticator.authenticateClient(token);
+            client.onAuthenticated();
+            return principal;
         } catch (AuthenticationException e) {
             throw createFailure(String.valueOf(e.getMessage()));
         }

@@ -1,16 +1,19 @@
 package io.viewstamp.etcd;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.MessageLite;
 import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
+import io.grpc.Status;
 import io.viewstamp.etcd.BufferBudget.Priority;
 import io.viewstamp.etcd.BufferBudget.Reservation;
 import io.viewstamp.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 
 /** A gRPC call that accounts for its state, its request and its unsent responses in the {@link BufferBudget}. */
-final class EtcdCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCall<Q, R> {
+final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServerCall<EncodedRequest, R> {
     /** The objects of a call in gRPC, in Netty and in the embedded client. */
     private static final int CALL_OVERHEAD_BYTES = 4096;
 
@@ -38,9 +41,10 @@ final class EtcdCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCa
     private long unsentBytes;
     private boolean isReceiving = true;
     private boolean isRequestRetained;
+    private boolean isWrite;
 
     /** Throws if the budget has no room for another call. */
-    EtcdCall(ServerCall<Q, R> call, Metadata headers, LoopConnections loopConnections, Priority priority) {
+    EtcdCall(ServerCall<EncodedRequest, R> call, Metadata headers, LoopConnections loopConnections, Priority priority) {
         super(call);
         this.loopConnections = loopConnections;
         this.priority = priority;
@@ -70,6 +74,26 @@ final class EtcdCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCa
         return priority != Priority.SHORT_CALL;
     }
 
+    /** Fails if the client has cancelled this call by now, however long its frames are delayed. */
+    CompletableFuture<Boolean> confirmNotCancelled() {
+        return requireNonNull(getAttributes().get(ClientConnection.ATTRIBUTE))
+                .startRoundTrip()
+                .thenApply(_ -> {
+                    if (isCancelled()) {
+                        throw Status.CANCELLED.asRuntimeException();
+                    }
+                    return true;
+                });
+    }
+
+    void markAsWrite() {
+        isWrite = true;
+    }
+
+    boolean isWrite() {
+        return isWrite;
+    }
+
     boolean requiresLeader() {
         return requiresLeader;
     }
@@ -82,7 +106,15 @@ final class EtcdCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCa
     /** Throws if the budget has no room for this part of a request. */
     void onRequestBytes(long byteCount) {
         isReceiving = true;
-        long sizeBytes = request.getSizeBytes() + REQUEST_COPY_COUNT * byteCount;
+        resizeRequest(request.getSizeBytes() + REQUEST_COPY_COUNT * byteCount);
+    }
+
+    /** Replaces the charge for the bytes of a request with that for its objects, or throws. */
+    void reserveParsedRequest(long parsedBytes) {
+        resizeRequest(REQUEST_COPY_COUNT * parsedBytes);
+    }
+
+    private void resizeRequest(long sizeBytes) {
         if (isStream() && sizeBytes <= REQUEST_COPY_COUNT * MAX_UNCONDITIONAL_REQUEST_BYTES) {
             request.resize(sizeBytes);
         } else {

@@ -25,6 +25,7 @@ final class EtcdErrors {
     static final Status INVALID_SORT_OPTION = describeError(Status.INVALID_ARGUMENT, "invalid sort option");
     static final Status TOO_MANY_OPERATIONS =
             describeError(Status.INVALID_ARGUMENT, "too many operations in txn request");
+    static final Status REQUEST_TOO_LARGE = describeError(Status.INVALID_ARGUMENT, "request is too large");
     static final Status LEASE_NOT_FOUND = describeError(Status.NOT_FOUND, "requested lease not found");
     static final Status LEASE_TTL_TOO_LARGE = describeError(Status.OUT_OF_RANGE, "too large lease TTL");
     static final Status AUTHENTICATION_DISABLED =
@@ -32,6 +33,13 @@ final class EtcdErrors {
     static final Status PERMISSION_DENIED = describeError(Status.PERMISSION_DENIED, "permission denied");
     static final Status NO_LEADER = describeError(Status.UNAVAILABLE, "no leader");
     static final Status SERVER_STOPPED = describeError(Status.UNAVAILABLE, "server stopped");
+
+    /**
+     * The code for a write that may have been applied. etcd's Go client repeats a write after DEADLINE_EXCEEDED and
+     * CANCELLED, and npm's etcd3 also after UNAVAILABLE, UNKNOWN, INTERNAL, ABORTED and RESOURCE_EXHAUSTED. Every other
+     * code states that the write was refused.
+     */
+    static final Status POSSIBLY_APPLIED = Status.DATA_LOSS;
 
     // The lock and election services of etcd return plain errors, which gRPC reports as UNKNOWN.
     static final Status ELECTION_NO_LEADER = Status.UNKNOWN.withDescription("election: no leader");
@@ -58,18 +66,20 @@ final class EtcdErrors {
             }
             default -> {
                 LOG.error("call {} failed", call.getMethodDescriptor().getFullMethodName(), error);
-                call.close(Status.INTERNAL.withDescription(error.toString()), trailers);
+                Status status =
+                        call instanceof EtcdCall<?> admitted && admitted.isWrite() ? POSSIBLY_APPLIED : Status.INTERNAL;
+                call.close(status.withDescription(error.toString()), trailers);
             }
         }
     }
 
     /** The Go client and jetcd reopen a stream only after UNAVAILABLE, and not if that says "no leader". */
     private static Status describeUnavailability(ServerCall<?, ?> call, Failure failure) {
-        if (call instanceof EtcdCall<?, ?> admitted && admitted.isNodeStopping()) {
+        if (call instanceof EtcdCall<?> admitted && admitted.isNodeStopping()) {
             return SERVER_STOPPED;
         }
         Status status = toStatus(failure);
-        boolean expectsNoLeader = call instanceof EtcdCall<?, ?> admitted && admitted.requiresLeader();
+        boolean expectsNoLeader = call instanceof EtcdCall<?> admitted && admitted.requiresLeader();
         return call.getMethodDescriptor().getType().serverSendsOneMessage()
                         || (expectsNoLeader && status.equals(NO_LEADER))
                 ? status
@@ -89,8 +99,8 @@ final class EtcdErrors {
         }
         return switch (failure.getCode()) {
             case UNAVAILABLE, NOT_PRIMARY -> NO_LEADER;
-            // etcd uses UNAVAILABLE here, on which some clients repeat a write.
-            case OUTCOME_UNKNOWN -> describeError(Status.DEADLINE_EXCEEDED, "request timed out");
+            // The Go client identifies its ErrTimeout by this description.
+            case OUTCOME_UNKNOWN -> describeError(POSSIBLY_APPLIED, "request timed out");
             case OVERLOADED -> describeError(Status.RESOURCE_EXHAUSTED, "too many requests");
             case QUOTA_EXCEEDED -> describeError(Status.RESOURCE_EXHAUSTED, "mvcc: database space exceeded");
             case COMPACTED -> describeError(Status.OUT_OF_RANGE, "mvcc: required revision has been compacted");
@@ -104,7 +114,7 @@ final class EtcdErrors {
                         : Status.INVALID_ARGUMENT.withDescription(message);
             case LIMIT_EXCEEDED ->
                 message.contains("size in bytes") || message.startsWith("request of")
-                        ? describeError(Status.INVALID_ARGUMENT, "request is too large")
+                        ? REQUEST_TOO_LARGE
                         : Status.RESOURCE_EXHAUSTED.withDescription(message);
             case PERMISSION_DENIED -> PERMISSION_DENIED;
             case UNAUTHENTICATED -> Status.UNAUTHENTICATED.withDescription(message);

@@ -18,23 +18,15 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.logging.Level;
 
 /** The etcd API of one node: its listeners, event loops and embedded clients. */
 public final class EtcdServer implements AutoCloseable {
     /** Above the limit of a native request, so that a slightly oversized one gets etcd's error. */
-    private static final int MAX_MESSAGE_BYTES = 2 * 1024 * 1024;
+    static final int MAX_MESSAGE_BYTES = 2 * 1024 * 1024;
 
     private static final int MAX_CALLS_PER_CONNECTION = 16_384;
     private static final long PING_INTERVAL_SECONDS = 30;
     private static final long SHUTDOWN_STEP_MILLIS = 500;
-
-    /** At INFO, gRPC prints a stack trace for each client that does not speak HTTP/2. The field keeps the level. */
-    private static final java.util.logging.Logger GRPC_LOG = java.util.logging.Logger.getLogger("io.grpc");
-
-    /** Prints a stack trace for each response that a closed connection discards. */
-    private static final java.util.logging.Logger STREAM_LOG =
-            java.util.logging.Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
     private static final ThreadLocal<LoopConnections> LOOP_CONNECTIONS = new ThreadLocal<>();
 
@@ -47,15 +39,15 @@ public final class EtcdServer implements AutoCloseable {
     private final List<Server> servers = new ArrayList<>();
 
     private EtcdServer(EtcdOptions options) {
-        GRPC_LOG.setLevel(Level.WARNING);
-        STREAM_LOG.setLevel(Level.SEVERE);
+        GrpcLog.installHandler();
         connections = new AcceptedConnections(options, LOOP_CONNECTIONS::get);
         BufferBudget budget = new BufferBudget(options.bufferBudget());
         acceptorLoop = createLoops(1, options.nodeName() + "-etcd-accept");
         loops = createLoops(options.eventLoopCount(), options.nodeName() + "-etcd");
         for (EventExecutor loop : loops) {
             Forwarder forwarder = new Forwarder(options, (EventLoop) loop);
-            LoopConnections loopConnections = new LoopConnections((EventLoop) loop, forwarder, budget);
+            LoopConnections loopConnections =
+                    new LoopConnections((EventLoop) loop, forwarder, budget, options.eventLoopCount());
             connectionsByLoop.add(loopConnections);
             loop.execute(() -> LOOP_CONNECTIONS.set(loopConnections));
         }

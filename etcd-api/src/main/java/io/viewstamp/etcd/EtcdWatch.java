@@ -1,7 +1,5 @@
 package io.viewstamp.etcd;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.NamespaceNotFoundException;
@@ -24,7 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One watch of a {@link WatchHandler}. The native watch below it resumes by itself after a failover. */
-final class EtcdWatch implements StreamListener<WatchResponse> {
+final class EtcdWatch {
     private static final int MAX_HELD_BYTES = 256 * 1024;
 
     /** The objects of a watch here and in the embedded client. */
@@ -50,7 +48,13 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     /** Every matching event up to this revision has been received; -1 until the watch is created. */
     private long completeRevision = -1;
 
+    /** Null while no native watch is open or opening. */
+    private @Nullable NativeListener listener;
+
     private @Nullable Watch nativeWatch;
+    /** The held events were dropped, and are read again after the barrier. */
+    private boolean awaitsBarrierEnd;
+
     private boolean isPaused;
     private boolean isClosed;
     private boolean hasSentSinceTick;
@@ -79,49 +83,118 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         return request.getStartRevision() > revision;
     }
 
+    long getResumeRevision() {
+        return completeRevision < 0
+                ? request.getStartRevision()
+                : Math.max(request.getStartRevision(), completeRevision + 1);
+    }
+
+    /** Returns true if no member has a stream for this watch, although it will continue. */
+    boolean isSuspended() {
+        return completeRevision >= 0 && (nativeWatch == null || isPaused);
+    }
+
+    /**
+     * Returns the revision for the header of a {@code created} response. jetcd and npm's etcd3 resume from it, so with
+     * etcd's {@code currentRevision} they would skip the past events that a broken stream has not delivered.
+     */
+    long computeCreatedRevision(long currentRevision) {
+        return request.getStartRevision() == 0
+                ? currentRevision
+                : Math.min(currentRevision, request.getStartRevision() - 1);
+    }
+
     /** Completes after the {@code created} response was sent. */
     CompletableFuture<Watch> open() {
         WatchRequest.Builder watch = WatchRequest.newBuilder()
                 .setKey(request.getKey().isEmpty() ? KeyCalls.ZERO_BYTE : request.getKey())
                 .setRangeEnd(request.getRangeEnd())
-                .setStartRevision(
-                        completeRevision < 0
-                                ? request.getStartRevision()
-                                : Math.max(request.getStartRevision(), completeRevision + 1))
+                .setStartRevision(getResumeRevision())
                 .setAcceptFragments(true)
                 .setWithPrevious(request.getPrevKv())
                 .setExcludePuts(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_PUT))
                 .setExcludeDeletes(request.getFiltersList().contains(Etcd.WatchCreateRequest.Filter.NO_DELETE));
-        CompletableFuture<Watch> opening = completeRevision < 0
-                ? new IdleWatchResumption(stream.keyspace, watch, this, this::addRecoveredPut).openWatch()
-                : stream.keyspace.watch(watch, this);
-        return opening.thenApply(opened -> {
-            nativeWatch = opened;
-            if (isClosed) {
-                opened.close();
-            }
-            return opened;
-        });
+        NativeListener opening = new NativeListener();
+        listener = opening;
+        return new IdleWatchResumption(stream.keyspace, watch, opening, opening::addRecoveredPut)
+                .openWatch()
+                .thenApply(opened -> {
+                    if (opening.isCurrent()) {
+                        nativeWatch = opened;
+                    } else {
+                        opened.close();
+                    }
+                    return opened;
+                });
     }
 
-    /** Holds the event until the {@code created} response has been sent. */
-    private void addRecoveredPut(KeyValue keyValue) {
-        WatchResponse response = WatchResponse.newBuilder()
-                .addEvents(Event.newBuilder().setKeyValue(keyValue))
-                .setCompleteRevision(keyValue.getModRevision())
-                .setRevision(keyValue.getModRevision())
-                .build();
-        heldResponses.add(new Batch(response));
-        heldBytes += response.getSerializedSize();
-        reservation.resizeOrThrow(getRetainedBytes());
+    /** Receives from one native watch, for as long as this watch has not discarded that. */
+    private final class NativeListener implements StreamListener<WatchResponse> {
+        /** Compacted events, which precede the first response. */
+        private final List<WatchResponse> recoveredPuts = new ArrayList<>(0);
+
+        private long recoveredBytes;
+
+        boolean isCurrent() {
+            return equals(listener);
+        }
+
+        void addRecoveredPut(KeyValue keyValue) {
+            recoveredPuts.add(WatchResponse.newBuilder()
+                    .addEvents(Event.newBuilder().setKeyValue(keyValue))
+                    .setCompleteRevision(keyValue.getModRevision())
+                    .setRevision(keyValue.getModRevision())
+                    .build());
+            recoveredBytes += keyValue.getSerializedSize();
+            reservation.resizeOrThrow(getRetainedBytes());
+        }
+
+        @Override
+        public void onMessage(WatchResponse response) {
+            if (isCurrent() && completeRevision < 0) {
+                completeRevision = computeCreatedRevision(response.getRevision());
+                stream.sendResponse(stream.createResponse(id, completeRevision)
+                        .setCreated(true)
+                        .build());
+            }
+            recoveredBytes = 0;
+            while (isCurrent() && !recoveredPuts.isEmpty()) {
+                onResponse(recoveredPuts.removeFirst());
+            }
+            if (isCurrent()) {
+                onResponse(response);
+            }
+        }
+
+        @Override
+        public void onError(ViewstampException error) {
+            if (!isCurrent()) {
+                return;
+            }
+            if (error.getFailure().hasCompactedChanges()) {
+                // The reopening skips the compacted revisions if they had no event.
+                reopenLater();
+            } else {
+                endWatch(error);
+            }
+        }
     }
 
     void close() {
         isClosed = true;
         reservation.close();
+        closeNativeWatch();
+    }
+
+    private void closeNativeWatch() {
         if (nativeWatch != null) {
             nativeWatch.close();
         }
+        nativeWatch = null;
+        listener = null;
+        isPaused = false;
+        assembler.discardFragments();
+        reservation.resize(getRetainedBytes());
     }
 
     void requestProgress() {
@@ -138,8 +211,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         hasSentSinceTick = false;
     }
 
-    @Override
-    public void onMessage(WatchResponse response) {
+    private void onResponse(WatchResponse response) {
         if (response.getEventsCount() > 0 && !tryReserve(response)) {
             onBudgetExhausted();
             return;
@@ -147,15 +219,7 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         if (response.getEventsCount() > 0 && response.getCompleteRevision() > completeRevision) {
             reopenCount = 0;
         }
-        boolean isFirst = completeRevision < 0;
         completeRevision = computeCompleteRevision(response);
-        if (isFirst) {
-            stream.sendResponse(stream.createResponse(id, response.getRevision())
-                    .setCreated(true)
-                    .build());
-            sendHeldResponses();
-            return;
-        }
         long barrierRevision = stream.getBarrierRevision();
         for (Batch batch : assembler.addResponse(response)) {
             if (computeCompleteRevision(batch.response()) <= barrierRevision) {
@@ -177,7 +241,10 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
     }
 
     private long getRetainedBytes() {
-        return estimateSizeBytes(request) + heldBytes + assembler.getSizeBytes();
+        return estimateSizeBytes(request)
+                + heldBytes
+                + assembler.getSizeBytes()
+                + (listener == null ? 0 : listener.recoveredBytes);
     }
 
     private void onBudgetExhausted() {
@@ -192,44 +259,52 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
             stream.onWatchEnded(this);
             return;
         }
-        assembler.discardFragments();
-        reservation.resize(getRetainedBytes());
         reopenCount++;
         reopenLater();
+        stream.onEventsRefused();
     }
 
-    /** Drops the events for which the budget has no room, and reads them again from the history. */
+    /** Releases the buffers that the watches below the barrier may need to reach it. */
+    void dropHeldEvents() {
+        heldResponses.clear();
+        heldBytes = 0;
+        completeRevision = stream.getBarrierRevision();
+        awaitsBarrierEnd = true;
+        closeNativeWatch();
+    }
+
+    /** Reads the events after {@link #completeRevision} from the history. */
     @SuppressWarnings("FutureReturnValueIgnored") // The task checks whether it is still needed.
     private void reopenLater() {
-        requireNonNull(nativeWatch, "events follow the response that establishes a watch")
-                .close();
-        nativeWatch = null;
-        isPaused = false;
+        closeNativeWatch();
         long delayMillis = REOPEN_BACKOFF_MILLIS.getJitteredDelay(reopenCount, ThreadLocalRandom.current());
         stream.keyspace.schedule(this::reopenWatch, Duration.ofMillis(delayMillis));
     }
 
     private void reopenWatch() {
-        if (!isClosed) {
-            // A barrier may be waiting for this watch.
-            Futures.onCompletion(open(), Watch::requestProgress, error -> {
-                if (!isClosed) {
-                    onError((ViewstampException) error);
-                }
-            });
+        if (isClosed || awaitsBarrierEnd || listener != null) {
+            return;
         }
+        CompletableFuture<Watch> opening = open();
+        NativeListener openingListener = listener;
+        // A barrier may be waiting for this watch.
+        Futures.onCompletion(opening, Watch::requestProgress, error -> {
+            if (openingListener != null && openingListener.isCurrent()) {
+                endWatch(error);
+            }
+        });
     }
 
-    @Override
-    public void onError(ViewstampException error) {
+    private void endWatch(Throwable error) {
         Etcd.WatchResponse.Builder response = stream.createResponse(id, 0).setCanceled(true);
         switch (error) {
-            case CompactedException _ ->
-                response.setCompactRevision(error.getFailure().getCompactRevision());
+            // The revision is 0 if the namespace was replaced, which clients would not take for a compaction.
+            case CompactedException compaction ->
+                response.setCompactRevision(Math.max(completeRevision + 1, compaction.getCompactRevision()));
             // A successor of the namespace has another history. Only a compaction makes clients read it anew.
-            case NamespaceNotFoundException _ ->
+            case NamespaceNotFoundException deletion ->
                 response.setCompactRevision(completeRevision + 1)
-                        .setCancelReason(error.getFailure().getMessage());
+                        .setCancelReason(deletion.getFailure().getMessage());
             default -> {
                 stream.failCall(error);
                 return;
@@ -244,6 +319,10 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         heldResponses.clear();
         heldBytes = 0;
         updateFlowControl();
+        if (awaitsBarrierEnd) {
+            awaitsBarrierEnd = false;
+            reopenLater();
+        }
     }
 
     /** Stops receiving while the client does not read. If history is compacted meanwhile, the client is told so. */
@@ -277,6 +356,9 @@ final class EtcdWatch implements StreamListener<WatchResponse> {
         }
         heldResponses.add(new Batch(after.build(), batch.chunks()));
         heldBytes += batch.getSizeBytes();
+        if (after.getEventsCount() > 0 || !batch.chunks().isEmpty()) {
+            stream.onEventsHeld(this);
+        }
     }
 
     /** The header names the complete revision, not the current one, because some clients resume from it. */

@@ -88,9 +88,11 @@ final class IdleWatchResumption {
         }
         // A client that has had no event resumes at the revision of its watch's creation, not after it.
         boolean isOnlyEvent = first.getModRevision() == startRevision && !keys.getMore();
-        if (isOnlyEvent) {
-            initialPutConsumer.accept(first);
+        boolean needsCompactedValue = request.getWithPrevious() && first.getVersion() > 1;
+        if (!isOnlyEvent || needsCompactedValue) {
+            return false;
         }
-        return isOnlyEvent;
+        initialPutConsumer.accept(first);
+        return true;
     }
 }

@@ -17,7 +17,7 @@ final class KeepAliveHandler extends CallHandler<Etcd.LeaseId, Etcd.LeaseRespons
     private final Queue<CompletableFuture<Etcd.LeaseResponse>> renewals = new ArrayDeque<>(2);
     private boolean isHalfClosed;
 
-    KeepAliveHandler(EtcdCall<Etcd.LeaseId, Etcd.LeaseResponse> call, Keyspace keyspace) {
+    KeepAliveHandler(EtcdCall<Etcd.LeaseResponse> call, Keyspace keyspace) {
         super(call);
         this.keyspace = keyspace;
         this.reservation = call.createReservation();
@@ -34,9 +34,17 @@ final class KeepAliveHandler extends CallHandler<Etcd.LeaseId, Etcd.LeaseRespons
         CompletableFuture<Etcd.LeaseResponse> renewal = LeaseCalls.renewLease(keyspace, request);
         renewals.add(renewal);
         continueWith(renewal, _ -> sendResponses());
+        keyspace.getIsolationDetector().monitorRequest(renewal, this::onIsolation);
         if (!hasRequest) {
             hasRequest = true;
             call.request(MAX_PENDING_RENEWALS - 1);
+        }
+    }
+
+    /** The client of a lasting stream reopens it on another node. That of a single renewal would report an error. */
+    private void onIsolation(Throwable error) {
+        if (!isHalfClosed || call.requiresLeader()) {
+            failCall(error);
         }
     }
 

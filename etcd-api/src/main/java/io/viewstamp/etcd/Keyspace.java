@@ -45,6 +45,7 @@ final class Keyspace {
     private final Namespace namespace;
     private final long clusterId;
     private final long memberId;
+    private @Nullable IsolationDetector isolationDetector;
 
     Keyspace(EventLoop loop, Admin admin, Namespace namespace, ClusterStatus status, String nodeName) {
         this(loop, admin, namespace, status.getClusterId(), computeMemberId(nodeName));
@@ -83,6 +84,13 @@ final class Keyspace {
     /** Returns what this node knows from gossip about the nodes and this namespace. */
     CompletableFuture<ClusterStatus> fetchStatus() {
         return fetchStatus(admin, namespace.getName());
+    }
+
+    IsolationDetector getIsolationDetector() {
+        if (isolationDetector == null) {
+            isolationDetector = new IsolationDetector(this);
+        }
+        return isolationDetector;
     }
 
     /** Returns a view that stops retrying at {@code deadline}, if that is nearer than {@link #TIMEOUT}. */

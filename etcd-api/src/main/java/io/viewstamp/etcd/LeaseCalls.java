@@ -50,13 +50,6 @@ final class LeaseCalls {
                         keyspace, renewal.getRevision(), request.getId(), toSeconds(renewal.getTtlMillis(0))));
     }
 
-    /** Anyone may revoke a lease, so its holder may still be leading: closing the session would be unsafe. */
-    static CompletableFuture<Etcd.HeaderResponse> revokeLease(Keyspace keyspace, Etcd.LeaseId request) {
-        return keyspace.execute(Command.newBuilder()
-                        .setRevokeSession(SessionRef.newBuilder().setSessionId(request.getId())))
-                .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
-    }
-
     static CompletableFuture<Etcd.LeaseTimeToLiveResponse> describeLease(
             Keyspace keyspace, Etcd.LeaseTimeToLiveRequest request) {
         Etcd.LeaseTimeToLiveResponse.Builder response =

@@ -20,16 +20,18 @@ final class LoopConnections {
 
     final Forwarder forwarder;
     final BufferBudget budget;
+    final UnauthenticatedConnections unauthenticatedConnections;
     private final EventLoop loop;
     private final Set<ClientConnection> connections = new HashSet<>();
     private long checkedRefusalCount;
     private volatile boolean isStopping;
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the loop.
-    LoopConnections(EventLoop loop, Forwarder forwarder, BufferBudget budget) {
+    LoopConnections(EventLoop loop, Forwarder forwarder, BufferBudget budget, int loopCount) {
         this.loop = loop;
         this.forwarder = forwarder;
         this.budget = budget;
+        unauthenticatedConnections = new UnauthenticatedConnections(budget, loopCount);
         loop.scheduleWithFixedDelay(this::runChecks, CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 

@@ -8,12 +8,16 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.NamespaceNames;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a call's namespace from its listener, its metadata and its host name. All that name one must agree. */
 final class NamespaceSelector {
     static final Metadata.Key<String> NAMESPACE_HEADER =
             Metadata.Key.of("viewstamp-namespace", Metadata.ASCII_STRING_MARSHALLER);
+
+    /** A header within this edit distance of {@link #NAMESPACE_HEADER} is taken for a misspelling. */
+    private static final int MAX_MISSPELLING_DISTANCE = 4;
 
     private final String listenerNamespace;
     private final EtcdDomain domain;
@@ -47,11 +51,26 @@ final class NamespaceSelector {
     }
 
     private static void checkUnrelatedHeader(String name) {
-        if (name.contains("viewstamp") && name.contains("space")) {
+        if ((name.contains("viewstamp") && (name.contains("space") || name.matches(".*[-_.]ns")))
+                || (Math.abs(name.length() - NAMESPACE_HEADER.name().length()) <= MAX_MISSPELLING_DISTANCE
+                        && computeEditDistance(name, NAMESPACE_HEADER.name()) <= MAX_MISSPELLING_DISTANCE)) {
             throw Status.INVALID_ARGUMENT
                     .withDescription("the header '" + name + "' selects no namespace; use " + NAMESPACE_HEADER.name())
                     .asRuntimeException();
         }
+    }
+
+    private static int computeEditDistance(String source, String target) {
+        int[] distances = IntStream.rangeClosed(0, target.length()).toArray();
+        for (int row = 0; row < source.length(); row++) {
+            int diagonal = distances[0]++;
+            for (int column = 1; column < distances.length; column++) {
+                int substitution = diagonal + (source.charAt(row) == target.charAt(column - 1) ? 0 : 1);
+                diagonal = distances[column];
+                distances[column] = Math.min(substitution, 1 + Math.min(diagonal, distances[column - 1]));
+            }
+        }
+        return distances[target.length()];
     }
 
     /** Returns the HOST:PORT under which a caller with {@code authority} reaches the same namespace on this node. */

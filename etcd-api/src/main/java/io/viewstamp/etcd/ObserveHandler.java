@@ -19,7 +19,7 @@ final class ObserveHandler extends WaitingHandler<Etcd.LeaderRequest, Etcd.Leade
     /** The next wait, while the client does not read. */
     private WatchRequest.@Nullable Builder deferredWatch;
 
-    ObserveHandler(EtcdCall<Etcd.LeaderRequest, Etcd.LeaderResponse> call, Keyspace keyspace) {
+    ObserveHandler(EtcdCall<Etcd.LeaderResponse> call, Keyspace keyspace) {
         super(call, keyspace);
     }
 

@@ -5,7 +5,6 @@ import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
-import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
@@ -17,7 +16,7 @@ import io.viewstamp.protocol.TxnResponse;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The calls of etcd's Lock and Election services that do not wait. Both services keep a queue as the keys
+ * The calls of etcd's Lock and Election services that neither wait nor release. Both services keep a queue as the keys
  * NAME/LEASE, ordered by create revision, exactly as the recipes inside etcd's clients do.
  */
 final class QueueCalls {
@@ -37,16 +36,6 @@ final class QueueCalls {
                 .setRangeEnd(name.concat(BYTE_AFTER_SEPARATOR))
                 .setSortTarget(RangeRequest.SortTarget.CREATE_REVISION)
                 .setLimit(1);
-    }
-
-    static CompletableFuture<Etcd.HeaderResponse> releaseLock(Keyspace keyspace, Etcd.UnlockRequest request) {
-        return KeyCalls.deleteRange(
-                        keyspace,
-                        Etcd.DeleteRangeRequest.newBuilder()
-                                .setKey(request.getKey())
-                                .build())
-                .thenApply(response ->
-                        keyspace.createHeaderResponse(response.getHeader().getRevision()));
     }
 
     static CompletableFuture<Etcd.LeaderResponse> getLeader(Keyspace keyspace, Etcd.LeaderRequest request) {
@@ -80,16 +69,6 @@ final class QueueCalls {
                     }
                     return keyspace.createHeaderResponse(txn.getRevision());
                 });
-    }
-
-    static CompletableFuture<Etcd.HeaderResponse> resignLeadership(Keyspace keyspace, Etcd.ResignRequest request) {
-        Etcd.LeaderKey leader = request.getLeader();
-        return executeIfQueued(
-                        keyspace,
-                        leader,
-                        TxnOperation.newBuilder()
-                                .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(leader.getKey())))
-                .thenApply(txn -> keyspace.createHeaderResponse(txn.getRevision()));
     }
 
     private static CompletableFuture<TxnResponse> executeIfQueued(

@@ -3,10 +3,13 @@ package io.viewstamp.etcd;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.client.UnavailableException;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
@@ -15,7 +18,9 @@ import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.protocol.WatchRequest;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +30,8 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     /** etcd's TTL for a candidate that brings no lease. */
     private static final long IMPLICIT_LEASE_TTL_SECONDS = 60;
 
+    private static final Duration WITHDRAWAL_RETRY_DELAY = Duration.ofMillis(500);
+
     private static final Logger LOG = LoggerFactory.getLogger(QueueHandler.class);
 
     private ByteString name = ByteString.EMPTY;
@@ -32,10 +39,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     /** The key as this call wrote it; null before that. */
     private @Nullable KeyValue candidate;
 
-    /** The candidate that this call waits for; null before the first wait. */
-    private @Nullable KeyValue predecessor;
-
-    QueueHandler(EtcdCall<Q, R> call, Keyspace keyspace) {
+    QueueHandler(EtcdCall<R> call, Keyspace keyspace) {
         super(call, keyspace);
     }
 
@@ -62,13 +66,16 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                                 .setValue(value)
                                 .setSessionId(lease)))
                 .addSuccess(selectKey(key));
+        CompletableFuture<CommandResult> write =
+                keyspace.execute(Command.newBuilder().setTxn(txn));
+        call.retainRequestUntil(write);
         Futures.onCompletion(
-                keyspace.execute(Command.newBuilder().setTxn(txn)),
+                write,
                 result -> {
                     candidate = result.getTxn().getResults(1).getRange().getKeyValues(0);
 
                     if (isEnded()) {
-                        withdrawCandidate();
+                        withdrawCandidate(false);
                     } else {
                         readState(0);
                     }
@@ -95,7 +102,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
             if (predecessors.isEmpty()) {
                 completeCall(createResponse(keyspace.createHeader(state.getRevision()), name, own));
             } else {
-                predecessor = predecessors.getFirst();
+                KeyValue predecessor = predecessors.getFirst();
                 waitForChange(List.of(
                         selectDeletion(predecessor, state.getRevision()), selectDeletion(own, state.getRevision())));
             }
@@ -107,33 +114,43 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
         super.onEnd(isSuccessful);
         // The client of a stopping node repeats its call on another, and keeps its position.
         if (!isSuccessful && !call.isNodeStopping()) {
-            withdrawCandidate();
+            withdrawCandidate(false);
         }
     }
 
-    /** Deletes the key only if no other call with the same lease can have been told that it is first. */
-    private void withdrawCandidate() {
+    /**
+     * Deletes the key only if no other call with the same lease can have been told that it is first. Before a retry, a
+     * client's own recipe may have adopted the key without rewriting it.
+     */
+    private void withdrawCandidate(boolean isRetry) {
         if (candidate == null) {
             return;
         }
+        TxnOperation.Builder deletion = TxnOperation.newBuilder()
+                .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(candidate.getKey()));
+        if (candidate.getVersion() > 1 || isRetry) {
+            RangeRequest.Builder queue = QueueCalls.selectFirstCandidate(name);
+            Compare.Builder isFirst = Compare.newBuilder()
+                    .setKey(queue.getKey())
+                    .setRangeEnd(queue.getRangeEnd())
+                    .setOperator(Compare.Operator.GREATER)
+                    .setCreateRevision(candidate.getCreateRevision() - 1);
+            deletion = TxnOperation.newBuilder()
+                    .setTxn(TxnRequest.newBuilder().addCompares(isFirst).addFailure(deletion));
+        }
         TxnRequest.Builder txn = TxnRequest.newBuilder()
                 .addCompares(Compare.newBuilder().setKey(candidate.getKey()).setModRevision(candidate.getModRevision()))
-                .addSuccess(TxnOperation.newBuilder()
-                        .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(candidate.getKey())));
-        boolean isShared = candidate.getVersion() > 1;
-        if (isShared) {
-            if (predecessor == null) {
-                return;
-            }
-            txn.addCompares(Compare.newBuilder()
-                    .setKey(predecessor.getKey())
-                    .setCreateRevision(predecessor.getCreateRevision()));
-        }
+                .addSuccess(deletion);
         long lease = candidate.getSessionId();
-        Futures.onCompletion(
-                keyspace.execute(Command.newBuilder().setTxn(txn)),
-                _ -> {},
-                error -> LOG.debug("a candidate may stay queued until lease={} ends", lease, error));
+        Futures.onCompletion(keyspace.execute(Command.newBuilder().setTxn(txn)), _ -> {}, error -> {
+            boolean isTransient =
+                    error instanceof UnavailableException || Futures.hasCode(error, FailureCode.OUTCOME_UNKNOWN);
+            if (isTransient && !call.isNodeStopping()) {
+                var _ = keyspace.schedule(() -> withdrawCandidate(true), WITHDRAWAL_RETRY_DELAY);
+            } else {
+                LOG.debug("a candidate may stay queued until lease={} ends", lease, error);
+            }
+        });
     }
 
     private static TxnOperation.Builder selectKey(ByteString key) {
@@ -149,7 +166,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     }
 
     static final class Lock extends QueueHandler<Etcd.LockRequest, Etcd.LockResponse> {
-        Lock(EtcdCall<Etcd.LockRequest, Etcd.LockResponse> call, Keyspace keyspace) {
+        Lock(EtcdCall<Etcd.LockResponse> call, Keyspace keyspace) {
             super(call, keyspace);
         }
 
@@ -168,7 +185,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
     }
 
     static final class Campaign extends QueueHandler<Etcd.CampaignRequest, Etcd.CampaignResponse> {
-        Campaign(EtcdCall<Etcd.CampaignRequest, Etcd.CampaignResponse> call, Keyspace keyspace) {
+        Campaign(EtcdCall<Etcd.CampaignResponse> call, Keyspace keyspace) {
             super(call, keyspace);
         }
 

@@ -3,6 +3,7 @@ package io.viewstamp.etcd;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
@@ -31,6 +32,7 @@ final class RangeCall {
     private final LongConsumer reserveBytes;
     private final Etcd.RangeResponse.Builder response = Etcd.RangeResponse.newBuilder();
     private final List<ByteString> encodedPages = new ArrayList<>(0);
+    private final long startNanos = System.nanoTime();
     private long receivedKeyCount;
     private long receivedBytes;
 
@@ -48,8 +50,24 @@ final class RangeCall {
         return readPage(request.toBuilder()).thenCompose(page -> {
             response.setHeader(keyspace.createHeader(page.getRevision())).setCount(page.getCount());
             addKeys(page, response);
-            return readPagesAfter(page);
+            return request.getRevision() == 0
+                    ? Futures.recoverFrom(readPagesAfter(page), FailureCode.COMPACTED, this::restartRead)
+                    : readPagesAfter(page);
         });
+    }
+
+    /** A compaction has removed the revision of the first page, which the client did not choose. */
+    private CompletableFuture<Etcd.RangeResponse> restartRead() {
+        if (System.nanoTime() - startNanos > Keyspace.TIMEOUT.toNanos()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("compactions have interrupted each attempt to read the range; read fewer keys")
+                    .asRuntimeException();
+        }
+        response.clear();
+        encodedPages.clear();
+        receivedKeyCount = 0;
+        receivedBytes = 0;
+        return readRange();
     }
 
     private CompletableFuture<RangeResponse> readPage(RangeRequest.Builder range) {

@@ -2,7 +2,6 @@ package io.viewstamp.etcd;
 
 import com.google.protobuf.MessageLite;
 import io.grpc.Context;
-import io.grpc.Status;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.etcd.Authorizer.Access;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,7 @@ final class UnaryHandler<Q, R> extends CallHandler<Q, R> {
     private final BiFunction<Keyspace, Q, CompletableFuture<R>> function;
 
     UnaryHandler(
-            EtcdCall<Q, R> call,
+            EtcdCall<R> call,
             Keyspace keyspace,
             Function<Q, Access> classifier,
             BiFunction<Keyspace, Q, CompletableFuture<R>> function) {
@@ -31,17 +30,19 @@ final class UnaryHandler<Q, R> extends CallHandler<Q, R> {
 
     @Override
     void onRequest(Q request) {
-        boolean isWrite = classifier.apply(request) == Access.WRITE;
+        if (classifier.apply(request) == Access.WRITE) {
+            call.markAsWrite();
+        }
         CompletableFuture<R> result =
                 function.apply(keyspace.withDeadline(Context.current().getDeadline()), request);
         call.retainRequestUntil(result);
         continueWith(result, response -> {
-            reserveResponse(((MessageLite) response).getSerializedSize(), isWrite);
+            reserveResponse(((MessageLite) response).getSerializedSize());
             completeCall(response);
         });
     }
 
-    private void reserveResponse(int sizeBytes, boolean isWrite) {
+    private void reserveResponse(int sizeBytes) {
         if (sizeBytes <= MAX_UNCONDITIONAL_RESPONSE_BYTES) {
             return;
         }
@@ -49,8 +50,8 @@ final class UnaryHandler<Q, R> extends CallHandler<Q, R> {
             call.reserveResponse(sizeBytes);
         } catch (ViewstampException refusal) {
             // RESOURCE_EXHAUSTED would state that nothing has changed.
-            throw isWrite
-                    ? Status.DEADLINE_EXCEEDED
+            throw call.isWrite()
+                    ? EtcdErrors.POSSIBLY_APPLIED
                             .withDescription("the write was applied, but its response was dropped: "
                                     + refusal.getFailure().getMessage())
                             .asRuntimeException()

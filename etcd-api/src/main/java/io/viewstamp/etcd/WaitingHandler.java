@@ -24,7 +24,7 @@ abstract class WaitingHandler<Q, R> extends CallHandler<Q, R> {
     /** Identifies the current wait, so that the callbacks of earlier ones do nothing. */
     private long waitNumber;
 
-    WaitingHandler(EtcdCall<Q, R> call, Keyspace keyspace) {
+    WaitingHandler(EtcdCall<R> call, Keyspace keyspace) {
         super(call);
         this.keyspace = keyspace;
     }

@@ -3,9 +3,14 @@ package io.viewstamp.etcd;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.InvalidArgumentException;
+import io.viewstamp.client.StreamListener;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.client.Watch;
 import io.viewstamp.etcd.BufferBudget.Reservation;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.WatchRequest;
+import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,9 +48,12 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     private long barrierRevision = Long.MAX_VALUE;
 
     private final Set<EtcdWatch> watchesBelowBarrier = new HashSet<>();
+    private final Set<EtcdWatch> watchesWithHeldEvents = new HashSet<>();
     private boolean awaitsBufferSpace;
+    /** The history below this revision is known to be compacted. */
+    private long compactRevision;
 
-    WatchHandler(EtcdCall<Etcd.WatchRequest, Etcd.WatchResponse> call, Keyspace keyspace) {
+    WatchHandler(EtcdCall<Etcd.WatchResponse> call, Keyspace keyspace) {
         super(call);
         this.keyspace = keyspace;
     }
@@ -105,6 +113,16 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
         }
     }
 
+    void onEventsHeld(EtcdWatch watch) {
+        watchesWithHeldEvents.add(watch);
+    }
+
+    /** The barrier may wait for the refused events, so the held ones must not keep the budget exhausted. */
+    void onEventsRefused() {
+        watchesWithHeldEvents.forEach(EtcdWatch::dropHeldEvents);
+        watchesWithHeldEvents.clear();
+    }
+
     private void finishRequest() {
         awaitsBufferSpace = !call.isReady();
         if (!awaitsBufferSpace) {
@@ -135,7 +153,7 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
             watches.remove(watch.getId());
             watch.close();
             switch (error) {
-                case CompactedException compacted -> reportCompaction(watch.getId(), compacted.getFailure());
+                case CompactedException compacted -> reportCompaction(watch, compacted.getFailure());
                 case InvalidArgumentException invalid ->
                     rejectWatch(invalid.getFailure().getMessage());
                 default -> failCall(error);
@@ -167,9 +185,12 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     }
 
     /** Clients expect a watch of compacted history to be created first. */
-    private void reportCompaction(long id, Failure failure) {
+    private void reportCompaction(EtcdWatch watch, Failure failure) {
+        long id = watch.getId();
         continueWith(keyspace.fetchInfo(), info -> {
-            sendResponse(createResponse(id, info.getRevision()).setCreated(true).build());
+            sendResponse(createResponse(id, watch.computeCreatedRevision(info.getRevision()))
+                    .setCreated(true)
+                    .build());
             sendResponse(createResponse(id, 0)
                     .setCanceled(true)
                     .setCompactRevision(failure.getCompactRevision())
@@ -216,6 +237,7 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     private void finishBarrier() {
         sendResponse(createResponse(NO_WATCH_ID, barrierRevision).build());
         barrierRevision = Long.MAX_VALUE;
+        watchesWithHeldEvents.clear();
         List.copyOf(watches.values()).forEach(EtcdWatch::sendHeldResponses);
         finishRequest();
     }
@@ -223,5 +245,35 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     private void onTick() {
         tickTimer = keyspace.schedule(this::onTick, TICK_INTERVAL);
         watches.values().forEach(EtcdWatch::onTick);
+        watches.values().stream()
+                .filter(EtcdWatch::isSuspended)
+                .mapToLong(EtcdWatch::getResumeRevision)
+                .filter(revision -> revision >= compactRevision)
+                .min()
+                .ifPresent(this::pinHistory);
+    }
+
+    /**
+     * Opening a native watch pins its start revision for 30 s. The buffers of a client hide how fast it reads, so the pin
+     * is renewed for as long as its stream is open.
+     */
+    private void pinHistory(long revision) {
+        WatchRequest.Builder request = WatchRequest.newBuilder()
+                .setKey(KeyCalls.ZERO_BYTE)
+                .setStartRevision(revision)
+                .setExcludePuts(true)
+                .setExcludeDeletes(true);
+        StreamListener<WatchResponse> listener = new StreamListener<>() {
+            @Override
+            public void onMessage(WatchResponse response) {}
+
+            @Override
+            public void onError(ViewstampException error) {}
+        };
+        Futures.onCompletion(keyspace.watch(request, listener), Watch::close, error -> {
+            if (error instanceof CompactedException compaction) {
+                compactRevision = compaction.getCompactRevision();
+            }
+        });
     }
 }

@@ -62,12 +62,29 @@ class NamespaceSelectorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"viewstamp_namespace", "x-viewstamp-namespace", "viewstamp-name-space"})
+    @ValueSource(
+            strings = {
+                "viewstamp_namespace",
+                "x-viewstamp-namespace",
+                "viewstamp-name-space",
+                "viewstamp-namespce",
+                "viewstmp-namespace",
+                "veiwstamp-namepsace",
+                "viewstamp-ns"
+            })
     void misspelledHeaderIsRejected(String name) {
         Metadata headers = new Metadata();
         headers.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), "billing");
         assertThatThrownBy(() -> selector.selectNamespace("n1:2379", headers))
                 .hasMessageContainingAll("INVALID_ARGUMENT", name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"grpc-accept-encoding", "client-api-version", "x-pod-namespace", "viewstamp-trace-id"})
+    void unrelatedHeaderSelectsDefault(String name) {
+        Metadata headers = new Metadata();
+        headers.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), "billing");
+        assertThat(selector.selectNamespace("n1:2379", headers)).isEqualTo("default");
     }
 
     @Test

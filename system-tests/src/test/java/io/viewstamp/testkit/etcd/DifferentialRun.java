@@ -79,7 +79,7 @@ final class DifferentialRun {
                     Etcd.WatchCreateRequest.Builder watch = requests.createWatch();
                     assertThat(actual.createWatch(watch))
                             .as(() -> describeStep(watch))
-                            .isEqualTo(expected.createWatch(watch));
+                            .isEqualTo(limitCreatedRevision(expected.createWatch(watch), watch.getStartRevision()));
                 } else {
                     compareRandomCall();
                 }
@@ -171,6 +171,17 @@ final class DifferentialRun {
                                                 .getRangeEnd()
                                                 .toStringUtf8()
                                                 .equals("\0")));
+    }
+
+    /** Intended difference: a watch of past revisions is created with the revision before its start. */
+    private static Message limitCreatedRevision(Message response, long startRevision) {
+        Etcd.WatchResponse.Builder created = ((Etcd.WatchResponse) response).toBuilder();
+        if (!created.getCanceled()
+                && startRevision > 0
+                && startRevision <= created.getHeader().getRevision()) {
+            created.getHeaderBuilder().setRevision(startRevision - 1);
+        }
+        return created.build();
     }
 
     private static boolean isStateError(Object reply) {

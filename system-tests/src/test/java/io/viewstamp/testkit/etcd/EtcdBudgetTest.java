@@ -3,8 +3,13 @@ package io.viewstamp.testkit.etcd;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.viewstamp.testkit.etcd.EtcdClient.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -30,10 +35,16 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -176,6 +187,106 @@ class EtcdBudgetTest {
     }
 
     @Test
+    void compressedRequestsAreChargedByTheirParsedSize() {
+        ClientInterceptor compression = new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, io.grpc.Channel next) {
+                return next.newCall(method, options.withCompression("gzip"));
+            }
+        };
+        EtcdClient client =
+                new EtcdClient(cluster.getEtcdEndpoints().getFirst(), "", builder -> builder.intercept(compression));
+        clients.add(client);
+        assertThat(client.put("large/0", LARGE_VALUE)).isPositive();
+        Etcd.PutRequest put = Etcd.PutRequest.newBuilder()
+                .setKey(copyFromUtf8("large/0"))
+                .setValue(LARGE_VALUE)
+                .build();
+
+        cluster.getNodes().getFirst().pause();
+        List<CompletableFuture<Status>> calls = Stream.generate(
+                        () -> client.startCall(EtcdMethods.PUT, put, 1).status())
+                .limit(2 * HEAP_MEGABYTES)
+                .toList();
+        cluster.getNodes().getFirst().resume();
+
+        assertThat(calls)
+                .map(call -> call.join().getCode())
+                .containsOnly(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
+    void transactionsOfEmptyComparisonsAreRefusedBeforeTheirNamespaceIsFound() {
+        EtcdClient client = connectClient().withNamespace("absent");
+        Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
+                .addAllCompare(Collections.nCopies(1_000_000, Etcd.Compare.getDefaultInstance()))
+                .build();
+
+        assertThatThrownBy(() -> client.call(EtcdMethods.TXN, txn)).hasMessageContaining("too many operations");
+    }
+
+    @Test
+    void deepTransactionGetsAnErrorThatNamesItsDepth() {
+        Etcd.TxnRequest txn = Etcd.TxnRequest.getDefaultInstance();
+        for (int depth = 1; depth <= 60; depth++) {
+            Status status =
+                    leaseHolder.startCall(EtcdMethods.TXN, txn, 1).status().join();
+            assertThat(status.toString()).as("depth=%d", depth).contains(depth <= 16 ? "code=OK" : "transaction depth");
+            txn = Etcd.TxnRequest.newBuilder()
+                    .addSuccess(Etcd.RequestOp.newBuilder().setTxn(txn))
+                    .build();
+        }
+    }
+
+    @Test
+    void malformedAndOversizedRequestsGetErrorsAndDoNotFloodTheLog() throws IOException {
+        Path logFile = cluster.getNodes().getFirst().getLogFile();
+        long initialBytes = Files.size(logFile);
+        EtcdClient client = connectClient();
+        MethodDescriptor<byte[], Etcd.PutResponse> method = createRawMethod(EtcdMethods.PUT);
+
+        for (int index = 0; index < 50; index++) {
+            assertThatThrownBy(() -> client.call(method, new byte[] {-1}))
+                    .hasMessageStartingWith("INVALID_ARGUMENT: the request message is malformed");
+            assertThat(client.startCall(method, new byte[2_100_000], 1)
+                            .status()
+                            .join()
+                            .isOk())
+                    .isFalse();
+        }
+
+        assertThat(Files.size(logFile) - initialBytes).isLessThan(50_000);
+    }
+
+    @Test
+    void progressRequestDoesNotKeepTheBuffersThatItsWatchesNeed() {
+        int watchCount = 40;
+        WatchStream stream = new WatchStream(connectClient());
+        for (int index = 0; index < watchCount; index++) {
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder().setKey(copyFromUtf8("large/0")));
+            assertThat(stream.takeResponse().getCreated()).isTrue();
+        }
+        long firstRevision = leaseHolder.put("large/0", LARGE_VALUE);
+        stream.requestProgress();
+        long[] nextRevisions = new long[watchCount];
+        Arrays.fill(nextRevisions, firstRevision);
+        cluster.getClient().getNamespace("default").put(copyFromUtf8("large/0"), LARGE_VALUE);
+
+        boolean hasProgress = false;
+        while (!hasProgress || Arrays.stream(nextRevisions).anyMatch(revision -> revision <= firstRevision + 1)) {
+            Etcd.WatchResponse response = stream.takeResponse();
+            if (response.getWatchId() == -1) {
+                hasProgress = true;
+                assertThat(nextRevisions).containsOnly(response.getHeader().getRevision() + 1);
+            }
+            for (Etcd.Event event : response.getEventsList()) {
+                assertThat(event.getKv().getModRevision()).isEqualTo(nextRevisions[(int) response.getWatchId()]++);
+            }
+        }
+    }
+
+    @Test
     void watchesAndStreamsBeyondTheBudgetAreRefused() {
         EtcdClient client = connectClient();
         WatchStream stream = new WatchStream(client);
@@ -287,5 +398,20 @@ class EtcdBudgetTest {
                         .writeInt(LARGE_VALUE.size() + 1)
                         .writeZero(LARGE_VALUE.size())))
                 .awaitUninterruptibly();
+    }
+
+    private static <R> MethodDescriptor<byte[], R> createRawMethod(MethodDescriptor<?, R> method) {
+        MethodDescriptor.Marshaller<byte[]> marshaller = new MethodDescriptor.Marshaller<>() {
+            @Override
+            public InputStream stream(byte[] message) {
+                return new ByteArrayInputStream(message);
+            }
+
+            @Override
+            public byte[] parse(InputStream stream) {
+                throw new UnsupportedOperationException();
+            }
+        };
+        return method.toBuilder(marshaller, method.getResponseMarshaller()).build();
     }
 }

@@ -508,7 +508,7 @@ class EtcdProtocolTest {
                 assertThat(minority.call(EtcdMethods.RANGE, read).getKvs(0).getValue())
                         .isEqualTo(copyFromUtf8("old"));
             } else {
-                assertThat(writeStatus.getCode()).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+                assertThat(writeStatus.getCode()).isEqualTo(Status.Code.DATA_LOSS);
             }
         } finally {
             backups.forEach(LocalNode::resume);

@@ -1,0 +1,129 @@
+package io.viewstamp.etcd;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.DeleteRangeResponse;
+import io.viewstamp.protocol.GetSessionRequest;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * A call that releases a lock. It can arrive after its client has given it up and has locked again under the same key, and
+ * nothing in the request tells the two acquisitions apart. So this class reads the lock, confirms that the client still waits
+ * for the call, and releases only the acquisition that it has read.
+ */
+final class ReleaseCall {
+    /** A random lease id has more digits. The bound keeps the deletion of keys such as jobs/12 from needing a read. */
+    private static final int MIN_LEASE_DIGIT_COUNT = 8;
+
+    private static final int MAX_LEASE_DIGIT_COUNT = 16;
+
+    private final Keyspace keyspace;
+    private final EtcdCall<?> call;
+
+    ReleaseCall(Keyspace keyspace, EtcdCall<?> call) {
+        this.keyspace = keyspace;
+        this.call = call;
+    }
+
+    CompletableFuture<Etcd.HeaderResponse> releaseLock(Etcd.UnlockRequest request) {
+        return deleteCandidate(
+                        Etcd.DeleteRangeRequest.newBuilder()
+                                .setKey(request.getKey())
+                                .build(),
+                        _ -> true)
+                .thenApply(response ->
+                        keyspace.createHeaderResponse(response.getHeader().getRevision()));
+    }
+
+    CompletableFuture<Etcd.HeaderResponse> resignLeadership(Etcd.ResignRequest request) {
+        Etcd.LeaderKey leader = request.getLeader();
+        if (leader.getKey().isEmpty()) {
+            throw EtcdErrors.LEADER_KEY_MISSING.asRuntimeException();
+        }
+        return deleteCandidate(
+                        Etcd.DeleteRangeRequest.newBuilder()
+                                .setKey(leader.getKey())
+                                .build(),
+                        candidate -> candidate.getCreateRevision() == leader.getCreateRevision())
+                .thenApply(response ->
+                        keyspace.createHeaderResponse(response.getHeader().getRevision()));
+    }
+
+    /** The mutex of etcd's Go client unlocks by deleting its key. */
+    CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Etcd.DeleteRangeRequest request) {
+        return request.getRangeEnd().isEmpty() && mayEndWithLease(request.getKey())
+                ? deleteCandidate(request, _ -> true)
+                : KeyCalls.deleteRange(keyspace, request);
+    }
+
+    private static boolean mayEndWithLease(ByteString key) {
+        int index = key.size() - 1;
+        while (index > 0 && HexFormat.isHexDigit(key.byteAt(index))) {
+            index--;
+        }
+        int digitCount = key.size() - 1 - index;
+        return digitCount >= MIN_LEASE_DIGIT_COUNT && digitCount <= MAX_LEASE_DIGIT_COUNT && key.byteAt(index) == '/';
+    }
+
+    /** Anyone may revoke a lease, so its holder may still be leading: closing the session would be unsafe. */
+    CompletableFuture<Etcd.HeaderResponse> revokeLease(Etcd.LeaseId request) {
+        return keyspace.read(Request.newBuilder()
+                        .setGetSession(GetSessionRequest.newBuilder().setSessionId(request.getId())))
+                .thenCompose(response -> executeIfAwaited(Command.newBuilder()
+                        .setRevokeSession(SessionRef.newBuilder()
+                                .setSessionId(request.getId())
+                                .setGeneration(response.getGetSession().getGeneration()))))
+                .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
+    }
+
+    private CompletableFuture<Etcd.DeleteRangeResponse> deleteCandidate(
+            Etcd.DeleteRangeRequest request, Predicate<KeyValue> isAddressed) {
+        DeleteRangeRequest.Builder deletion = NativeRequests.toDeleteRange(request);
+        RangeRequest.Builder read =
+                RangeRequest.newBuilder().setKey(request.getKey()).setKeysOnly(true);
+        return keyspace.read(Request.newBuilder().setRange(read))
+                .thenApply(Response::getRange)
+                .thenCompose(range -> {
+                    if (range.getKeyValuesCount() == 0 || !isAddressed.test(range.getKeyValues(0))) {
+                        return createResponse(DeleteRangeResponse.getDefaultInstance(), range.getRevision());
+                    }
+                    KeyValue candidate = range.getKeyValues(0);
+                    Compare.Builder isUnchanged = Compare.newBuilder().setKey(request.getKey());
+                    // A key without a lease is not a lock, and frequent writes to it must not keep it from being
+                    // deleted.
+                    TxnRequest.Builder txn = TxnRequest.newBuilder()
+                            .addCompares(
+                                    candidate.getSessionId() == 0
+                                            ? isUnchanged.setCreateRevision(candidate.getCreateRevision())
+                                            : isUnchanged.setModRevision(candidate.getModRevision()))
+                            .addSuccess(TxnOperation.newBuilder().setDeleteRange(deletion));
+                    return executeIfAwaited(Command.newBuilder().setTxn(txn))
+                            .thenApply(CommandResult::getTxn)
+                            .thenCompose(result -> result.getSucceeded()
+                                    ? createResponse(result.getResults(0).getDeleteRange(), result.getRevision())
+                                    : deleteCandidate(request, isAddressed));
+                });
+    }
+
+    private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command) {
+        return call.confirmNotCancelled().thenCompose(_ -> keyspace.execute(command));
+    }
+
+    private CompletableFuture<Etcd.DeleteRangeResponse> createResponse(DeleteRangeResponse response, long revision) {
+        return CompletableFuture.completedFuture(
+                EtcdResponses.toDeleteRange(response, keyspace.createHeader(revision)));
+    }
+}

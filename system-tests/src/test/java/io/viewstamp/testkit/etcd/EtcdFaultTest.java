@@ -1,0 +1,341 @@
+package io.viewstamp.testkit.etcd;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.Operation;
+import io.viewstamp.client.Transaction;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.programs.Programs;
+import io.viewstamp.testkit.programs.RunningProgram;
+import io.viewstamp.testkit.proxy.FaultProxy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+
+/** What etcd's clients see of partitions, compactions and their own abandoned calls. */
+@Timeout(300)
+class EtcdFaultTest {
+    private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[1_000_000]);
+    private static LocalCluster cluster;
+    private static ViewstampClient nativeClient;
+
+    private String namespace;
+    private Namespace keys;
+    private LocalNode backup;
+    /** Connected to {@link #backup}. */
+    private EtcdClient client;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.start(new ClusterOptions(3)
+                .setEtcdApi(true)
+                .setProxied(true)
+                .setEventLoopCount(1)
+                .addJvmOptions("-XX:TieredStopAtLevel=1"));
+        nativeClient = cluster.newProxiedClientBuilder("majority")
+                .timeout(EtcdClient.TIMEOUT)
+                .build();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        try (LocalCluster _ = cluster;
+                ViewstampClient _ = nativeClient) {
+            assertThat(cluster.getUnexpectedExits()).isEmpty();
+        }
+    }
+
+    @BeforeEach
+    void createNamespace(TestInfo test) {
+        namespace = test.getTestMethod().orElseThrow().getName().substring(0, 24);
+        cluster.createNamespace(namespace, 3);
+        keys = nativeClient.getNamespace(namespace);
+        backup = listBackups(namespace).getFirst();
+        client = new EtcdClient(backup.getEtcdAddress(), namespace);
+    }
+
+    @AfterEach
+    void removeFaults() {
+        client.close();
+        cluster.removeFaults();
+        cluster.waitUntilHealthy();
+    }
+
+    /** The proxy counts embedded clients among {@link FaultProxy#CLIENTS}. */
+    private void isolateBackup() {
+        List<String> others = cluster.getNodes().stream()
+                .filter(node -> !node.equals(backup))
+                .map(LocalNode::getName)
+                .toList();
+        cluster.getProxy().partition(List.of(backup.getName(), FaultProxy.CLIENTS), others);
+    }
+
+    private static List<LocalNode> listBackups(String name) {
+        LocalNode primary = cluster.findPrimary(name);
+        return cluster.getNodes().stream().filter(node -> !node.equals(primary)).toList();
+    }
+
+    /** A repetition would reach a node that has noticed the outage, and would end with "no leader". */
+    @Test
+    void goAndNodeClientsDoNotRepeatAWriteWithUnknownOutcome() throws IOException {
+        Programs.requireEtcdctl();
+        Programs.requireNode();
+        String endpoint = cluster.findPrimary("default").getEtcdAddress();
+        List<LocalNode> backups = listBackups("default");
+        try (RunningProgram node =
+                        new RunningProgram(List.of("node", "src/test/resources/etcd/node-single-put.js", endpoint));
+                RunningProgram etcdctl = new RunningProgram(
+                        List.of("etcdctl", "--endpoints=" + endpoint, "--command-timeout=60s", "put", "go"))) {
+            node.waitForOutput("ready");
+            backups.forEach(LocalNode::pause);
+            node.sendInput("");
+            etcdctl.sendInput("value");
+
+            for (RunningProgram program : List.of(node, etcdctl)) {
+                program.waitForExit();
+                assertThat(program.getOutput()).endsWith("etcdserver: request timed out");
+            }
+            assertThat(node.getOutput()).contains("DATA_LOSS");
+            assertThat(etcdctl.getOutput()).doesNotContain("\"attempt\":1");
+        }
+    }
+
+    @Test
+    void isolatedNodeEndsAKeepAliveStreamBeforeItsTimeout() {
+        Etcd.LeaseId lease =
+                Etcd.LeaseId.newBuilder().setId(client.grantLease(600)).build();
+        isolateBackup();
+
+        Polling.waitUntil(
+                "a renewal fails because of the isolation",
+                EtcdClient.TIMEOUT,
+                () -> String.valueOf(client.startCall(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1)
+                                .firstResponse()
+                                .handle((_, error) -> error)
+                                .join())
+                        .contains("UNAVAILABLE: node " + backup.getName() + " reaches only 1 of the members"));
+    }
+
+    @Test
+    void idleWatchOutlastsACompactionDuringTheIsolationOfItsNode() {
+        try (WatchStream stream = new WatchStream(client)) {
+            long revision = keys.put("lock", "");
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder().setKey(copyFromUtf8("lock")));
+            assertThat(stream.takeResponse().getCreated()).isTrue();
+
+            isolateBackup();
+            waitForCompaction(revision + 1);
+            cluster.getProxy().heal();
+
+            long eventRevision = keys.put("lock", "");
+            assertThat(stream.takeResponse().getEventsList())
+                    .map(event -> event.getKv().getModRevision())
+                    .containsExactly(eventRevision);
+        }
+    }
+
+    private void waitForCompaction(long revision) {
+        Polling.waitUntil("an automatic compaction", Duration.ofMinutes(2), () -> {
+            keys.put(copyFromUtf8("other"), LARGE_VALUE);
+            return keys.getInfo().getCompactRevision() > revision;
+        });
+    }
+
+    @Test
+    void resumedWatchEndsAsCompactedIfItsPreviousValueIsGone() {
+        keys.put("key", "old");
+        long revision = keys.put("key", "new");
+        waitForCompaction(revision);
+        try (WatchStream stream = new WatchStream(client)) {
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder()
+                    .setKey(copyFromUtf8("key"))
+                    .setStartRevision(revision)
+                    .setPrevKv(true));
+            Etcd.WatchResponse created = stream.takeResponse();
+
+            assertThat(stream.takeResponse().getCompactRevision()).isGreaterThan(revision);
+            assertThat(created.getHeader().getRevision()).isEqualTo(revision - 1);
+        }
+    }
+
+    /** jetcd and npm's etcd3 resume in this way. */
+    @Test
+    void watchThatResumesAfterItsCreatedResponseMissesNoEvent() {
+        long revision = keys.put("key", "value");
+        keys.put("other", "");
+        Etcd.WatchCreateRequest.Builder watch =
+                Etcd.WatchCreateRequest.newBuilder().setKey(copyFromUtf8("key")).setStartRevision(revision);
+        try (WatchStream broken = new WatchStream(client)) {
+            broken.createWatch(watch);
+            watch.setStartRevision(broken.takeResponse().getHeader().getRevision() + 1);
+        }
+        keys.put("key", "later");
+
+        try (WatchStream resumed = new WatchStream(client)) {
+            resumed.createWatch(watch);
+            resumed.takeResponse();
+            assertThat(resumed.takeResponse().getEvents(0).getKv().getModRevision())
+                    .isEqualTo(revision);
+        }
+    }
+
+    @Test
+    void slowWatcherKeepsItsHistoryBeyondThePinTimeout() throws InterruptedException {
+        try (WatchStream stream = new WatchStream(client)) {
+            stream.createWatch(Etcd.WatchCreateRequest.newBuilder().setKey(copyFromUtf8("key")));
+            long nextRevision = stream.takeResponse().getHeader().getRevision() + 1;
+            long lastRevision = 0;
+            for (int index = 0; index < 30; index++) {
+                lastRevision = keys.put(copyFromUtf8("key"), LARGE_VALUE);
+            }
+            Thread.sleep(Duration.ofSeconds(35));
+
+            while (nextRevision <= lastRevision) {
+                Etcd.WatchResponse response = stream.takeResponse();
+                assertThat(response.getCanceled()).isFalse();
+                for (Etcd.Event event : response.getEventsList()) {
+                    assertThat(event.getKv().getModRevision()).isEqualTo(nextRevision++);
+                }
+            }
+        }
+    }
+
+    @Test
+    void rangeAtTheCurrentRevisionOutlastsACompaction() {
+        int keyCount = 20_000;
+        for (int start = 0; start < keyCount; start += 100) {
+            keys.commit(Transaction.of(IntStream.range(start, start + 100)
+                    .mapToObj(index -> Operation.put("k" + index, ""))
+                    .toArray(Operation[]::new)));
+        }
+        Etcd.RangeRequest request = Etcd.RangeRequest.newBuilder()
+                .setKey(copyFromUtf8("k"))
+                .setRangeEnd(copyFromUtf8("l"))
+                .build();
+
+        for (int round = 0; round < 20; round++) {
+            CompletableFuture<Etcd.RangeResponse> range = client.callAsync(EtcdMethods.RANGE, request);
+            client.put("other", ByteString.EMPTY);
+            client.call(
+                    EtcdMethods.COMPACT,
+                    Etcd.CompactionRequest.newBuilder()
+                            .setRevision(client.put("other", ByteString.EMPTY))
+                            .build());
+
+            assertThat(range.join().getKvsList().stream()
+                            .map(Etcd.KeyValue::getKey)
+                            .distinct()
+                            .count())
+                    .isEqualTo(keyCount)
+                    .isEqualTo(range.join().getKvsCount());
+        }
+    }
+
+    @Test
+    void repeatedLockCallsThatEndTogetherLeaveNoKeys() {
+        Etcd.LockRequest holder = createLockRequest();
+        ByteString heldKey = client.call(EtcdMethods.LOCK, holder).getKey();
+        try (EtcdClient waiters = new EtcdClient(backup.getEtcdAddress(), namespace)) {
+            for (int index = 0; index < 20; index++) {
+                Etcd.LockRequest request = createLockRequest();
+                waiters.startCall(EtcdMethods.LOCK, request, 1);
+                waiters.startCall(EtcdMethods.LOCK, request, 1);
+            }
+            Polling.waitUntil(
+                    "20 rewritten keys",
+                    EtcdClient.TIMEOUT,
+                    () -> keys.list("lock/").entries().stream()
+                                    .filter(entry -> entry.version() == 2)
+                                    .count()
+                            == 20);
+            waiters.startCall(EtcdMethods.LOCK, holder, 0);
+        }
+
+        Polling.waitUntil(
+                "the waiters' keys are deleted",
+                EtcdClient.TIMEOUT,
+                () -> keys.list("lock/").entries().size() <= 1);
+        assertThat(keys.get(heldKey)).isPresent();
+    }
+
+    @Test
+    void releaseThatArrivesAfterItsCancellationKeepsTheNextAcquisition() {
+        Etcd.LockRequest lock = createLockRequest();
+        Etcd.LeaseId lease = Etcd.LeaseId.newBuilder().setId(lock.getLease()).build();
+        Etcd.CampaignRequest campaign = Etcd.CampaignRequest.newBuilder()
+                .setName(copyFromUtf8("election"))
+                .setLease(client.grantLease(600))
+                .build();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        Etcd.LeaderKey leader = client.call(EtcdMethods.CAMPAIGN, campaign).getLeader();
+        try (EtcdClient other = new EtcdClient(cluster.findPrimary(namespace).getEtcdAddress(), namespace)) {
+            backup.pause();
+            Duration timeout = Duration.ofSeconds(1);
+            assertThat(List.of(
+                            client.callAsync(
+                                    EtcdMethods.UNLOCK,
+                                    Etcd.UnlockRequest.newBuilder().setKey(key).build(),
+                                    timeout),
+                            client.callAsync(
+                                    EtcdMethods.DELETE_RANGE,
+                                    Etcd.DeleteRangeRequest.newBuilder()
+                                            .setKey(key)
+                                            .build(),
+                                    timeout),
+                            client.callAsync(
+                                    EtcdMethods.RESIGN,
+                                    Etcd.ResignRequest.newBuilder()
+                                            .setLeader(leader)
+                                            .build(),
+                                    timeout),
+                            client.callAsync(EtcdMethods.LEASE_REVOKE, lease, timeout)))
+                    .allSatisfy(call -> assertThatThrownBy(call::join).hasMessageContaining("DEADLINE_EXCEEDED"));
+            other.call(EtcdMethods.LEASE_REVOKE, lease);
+            other.call(
+                    EtcdMethods.LEASE_GRANT,
+                    Etcd.LeaseGrantRequest.newBuilder()
+                            .setId(lease.getId())
+                            .setTtlSeconds(600)
+                            .build());
+            other.call(EtcdMethods.LOCK, lock);
+            other.call(EtcdMethods.CAMPAIGN, campaign);
+        }
+
+        backup.resume();
+        // These have the same steps as the cancelled calls, and follow them.
+        for (int index = 0; index < 5; index++) {
+            client.call(
+                    EtcdMethods.LEASE_REVOKE,
+                    Etcd.LeaseId.newBuilder().setId(client.grantLease(600)).build());
+        }
+
+        assertThat(keys.get(key)).isPresent();
+        assertThat(keys.get(leader.getKey())).isPresent();
+    }
+
+    private Etcd.LockRequest createLockRequest() {
+        return Etcd.LockRequest.newBuilder()
+                .setName(copyFromUtf8("lock"))
+                .setLease(client.grantLease(600))
+                .build();
+    }
+}

@@ -1,0 +1,113 @@
+package io.viewstamp.testkit.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.handler.ssl.SslContext;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Hello;
+import io.viewstamp.security.ClientTls;
+import io.viewstamp.security.Identity;
+import io.viewstamp.security.TlsFiles;
+import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.etcd.EtcdClient;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Callers that have no credential, or one that the operator has tried to revoke. */
+class UntrustedCallerTest extends SecuredClusterFixture {
+    @Test
+    void connectionWithoutACredentialCannotHoldManyCalls() throws IOException {
+        SslContext tls =
+                GrpcSslContexts.forClient().trustManager(caFile.toFile()).build();
+        Consumer<NettyChannelBuilder> settings =
+                builder -> builder.useTransportSecurity().sslContext(tls);
+        Etcd.AuthenticateRequest.Builder request =
+                Etcd.AuthenticateRequest.newBuilder().setName("writer");
+        try (EtcdClient anonymous = new EtcdClient(node.getEtcdAddress(), "", settings);
+                EtcdClient writer = new EtcdClient(node.getEtcdAddress(), "", settings)) {
+            AtomicInteger openCount = new AtomicInteger(2_000);
+            for (int index = 0; index < 2_000; index++) {
+                anonymous.openStream(EtcdMethods.AUTHENTICATE, _ -> {}, _ -> openCount.decrementAndGet());
+            }
+            // The node has handled all earlier calls when this one ends.
+            anonymous
+                    .startCall(EtcdMethods.AUTHENTICATE, request.build(), 1)
+                    .status()
+                    .join();
+
+            assertThat(writer.call(
+                                    EtcdMethods.AUTHENTICATE,
+                                    request.setPassword(WRITER_TOKEN).build())
+                            .getToken())
+                    .isEqualTo(WRITER_TOKEN);
+            assertThat(openCount).hasValueLessThanOrEqualTo(256);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("an invalid access file leaves revoked rights in force")
+    void revocationAppliesDespiteAnErrorElsewhereInTheAccessFile() throws Exception {
+        TlsFiles files = credentials.getFiles(toClient("owner"));
+        revokeCertificate(files);
+        CLIENT_TABLES.add("[clients.misspelled]\nreed = ['orders']\n");
+        try {
+            writeAccessFile();
+            Polling.waitUntil(
+                    "the node has read the file",
+                    TIMEOUT,
+                    () -> node.readLogLines().stream().anyMatch(line -> line.contains("reed")));
+            try (RawConnection connection = connectRaw(files)) {
+                assertThat(connection.sendHello(Hello.newBuilder()).hasFailure())
+                        .isTrue();
+            }
+        } finally {
+            CLIENT_TABLES.removeLast();
+            writeAccessFile();
+        }
+    }
+
+    @Test
+    @ExpectedFailure("clients accept a revoked node certificate")
+    void clientSendsNoTokenToAServerWithARevokedNodeCertificate() throws Exception {
+        TlsFiles stolen = credentials.issueCertificate(new Identity(Identity.Kind.NODE, "retired"));
+        revokeCertificate(stolen);
+        writeAccessFile();
+        while (true) {
+            try (RawConnection connection = connectRaw(stolen)) {
+                if (connection.sendHello(Hello.newBuilder()).hasFailure()) {
+                    break;
+                }
+            }
+        }
+        try (ServerSocket server = FixedKeyManager.createContext(stolen)
+                        .getServerSocketFactory()
+                        .createServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ViewstampClient client = ViewstampClient.builder()
+                        .endpoints("127.0.0.1:" + server.getLocalPort())
+                        .tls(ClientTls.loadFiles(caFile))
+                        .accessToken(() -> WRITER_TOKEN)
+                        .timeout(Duration.ofSeconds(30))
+                        .build()) {
+            var _ = client.getNamespace("orders").getAsync("key");
+            byte[] hello;
+            try (RawConnection connection = new RawConnection(server.accept())) {
+                hello = connection.readFrame();
+            } catch (IOException refusal) {
+                hello = new byte[0];
+            }
+            client.abort();
+            assertThat(new String(hello, StandardCharsets.UTF_8)).doesNotContain(WRITER_TOKEN);
+        }
+    }
+}
