@@ -115,6 +115,10 @@ final class RequestAccess {
             List<Route> routes = admin.getNamespaces().getNamespacesList().stream()
                     .filter(route -> principal.hasRight(route.getNamespace(), Right.READ))
                     .toList();
+            if (routes.size() < admin.getNamespaces().getNamespacesCount()) {
+                admin.getNamespacesBuilder()
+                        .setIncompleteReason("client " + principal.name() + " has no read right on some namespaces");
+            }
             admin.getNamespacesBuilder().clearNamespaces().addAllNamespaces(routes);
         } else if (admin.hasStatus()) {
             ClusterStatus.Builder status = admin.getStatusBuilder();

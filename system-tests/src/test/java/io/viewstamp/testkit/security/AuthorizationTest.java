@@ -18,6 +18,7 @@ import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.ImportKeysRequest;
@@ -149,6 +150,11 @@ class AuthorizationTest extends SecuredClusterFixture {
             assertThat(reader.getAdmin().listNamespaces())
                     .map(Route::getNamespace)
                     .containsExactly("orders");
+            assertThat(reader.getAdmin()
+                            .call(AdminRequest.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
+                            .getNamespaces()
+                            .getIncompleteReason())
+                    .contains("no read right");
             assertThat(reader.getAdmin().getStatus().getNamespacesList())
                     .map(NamespaceStatus::getName)
                     .containsExactly("orders");
