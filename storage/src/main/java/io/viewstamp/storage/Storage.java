@@ -155,9 +155,11 @@ public final class Storage implements Closeable {
     }
 
     /** Returns {@link StorageOptions#trustDisk}. */
-public boolean isDiskTrusted() { return log.isDiskTrusted(); }
+    public boolean isDiskTrusted() {
+        return log.isDiskTrusted();
+    }
 
-/** Returns the random, non-zero id of this run of the WAL. */
+    /** Returns the random, non-zero id of this run of the WAL. */
     public long getRunId() {
         return log.getRunId();
     }

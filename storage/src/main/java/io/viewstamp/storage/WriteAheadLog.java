@@ -102,9 +102,11 @@ final class WriteAheadLog implements Closeable {
         return writeSequence;
     }
 
-    boolean isDiskTrusted() { return options.trustDisk(); }
+    boolean isDiskTrusted() {
+        return options.trustDisk();
+    }
 
-long getRunId() {
+    long getRunId() {
         return runId;
     }
 

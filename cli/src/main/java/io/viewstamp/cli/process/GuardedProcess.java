@@ -13,14 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A command whose process tree cannot outlive a deadline. A separate watchdog process enforces the deadline while
  * this JVM is paused, and kills the tree at once if this JVM dies.
  *
- * <p>The JVM adopts orphans and counts all its descendants as part of the tree, so it must start nothing else. Only
+ * <p>The JVM adopts the tree if its reaper is killed, so it must start nothing else. Only
  * {@link #signalGroup} may be called from a second thread.
  */
 public final class GuardedProcess {
@@ -41,14 +44,23 @@ public final class GuardedProcess {
     /** The leader of the command's session and process group, or the reaper if that exited without starting it. */
     private final ProcessHandle sessionLeader;
 
+    /** The descendants that the JVM had from its caller, such as a process substitution. */
+    private final Set<ProcessHandle> inheritedProcesses;
+
     private final Watchdog watchdog;
     private long deadlineNanos;
     private long lastReapNanos = System.nanoTime();
 
-    private GuardedProcess(Process process, ProcessHandle sessionLeader, long marker, long deadlineNanos)
+    private GuardedProcess(
+            Process process,
+            ProcessHandle sessionLeader,
+            Set<ProcessHandle> inheritedProcesses,
+            long marker,
+            long deadlineNanos)
             throws IOException {
         this.process = process;
         this.sessionLeader = sessionLeader;
+        this.inheritedProcesses = inheritedProcesses;
         this.watchdog = new Watchdog(sessionLeader.pid(), marker, process.pid());
         this.deadlineNanos = deadlineNanos;
         watchdog.setDeadline(deadlineNanos);
@@ -79,6 +91,8 @@ public final class GuardedProcess {
         List<String> startCommand =
                 new ArrayList<>(List.of("setsid", "bash", "-c", START_SCRIPT, "viewstamp", Long.toString(marker)));
         startCommand.addAll(command);
+        Set<ProcessHandle> inheritedProcesses =
+                ProcessHandle.current().descendants().collect(Collectors.toSet());
         Process process = null;
         try {
             process = Reaper.createBuilder(startCommand, addedEnvironment)
@@ -87,7 +101,8 @@ public final class GuardedProcess {
                     .redirectError(Redirect.INHERIT)
                     .start();
             ProcessHandle sessionLeader = waitForStoppedChild(process);
-            GuardedProcess guarded = new GuardedProcess(process, sessionLeader, marker, deadlineNanos.getAsLong());
+            GuardedProcess guarded =
+                    new GuardedProcess(process, sessionLeader, inheritedProcesses, marker, deadlineNanos.getAsLong());
             guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.CONT);
             return guarded;
         } catch (IOException e) {
@@ -172,10 +187,21 @@ public final class GuardedProcess {
     }
 
     private List<ProcessHandle> listTree() {
-        return ProcessHandle.current()
-                .descendants()
-                .filter(descendant -> descendant.pid() != watchdog.getPid())
+        return listRoots()
+                .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
                 .toList();
+    }
+
+    private Stream<ProcessHandle> listRoots() {
+        if (process.isAlive()) {
+            return Stream.of(process.toHandle());
+        }
+        // Only a reaper that a signal has ended leaves orphans.
+        return process.exitValue() < Signal.HUP.getExitCode()
+                ? Stream.empty()
+                : ProcessHandle.current()
+                        .children()
+                        .filter(child -> child.pid() != watchdog.getPid() && !inheritedProcesses.contains(child));
     }
 
     /** The JDK reaps only the processes that it has started. */

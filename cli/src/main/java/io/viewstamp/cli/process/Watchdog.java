@@ -25,7 +25,6 @@ final class Watchdog {
                         "viewstamp-watchdog",
                         Long.toString(sessionId),
                         Long.toString(marker),
-                        Long.toString(ProcessHandle.current().pid()),
                         Long.toString(reaperPid))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.DISCARD);

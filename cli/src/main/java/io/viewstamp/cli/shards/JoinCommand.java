@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -98,7 +100,19 @@ final class JoinCommand extends ClientCommand {
         } finally {
             worker.terminateTree();
             client.close();
-            worker.drainOutput();
+            drainOutput(worker);
+        }
+    }
+
+    /** Waits for the reader of standard output; after a stop signal, for at most one release timeout. */
+    private void drainOutput(WorkerProcess worker) {
+        Executor afterTimeout =
+                CompletableFuture.delayedExecutor(options.releaseTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Integer> signalExitCode = stopSignal.thenApplyAsync(Signal::getExitCode, afterTimeout);
+        CompletableFuture.anyOf(worker.whenOutputCopied(), signalExitCode).join();
+        if (!worker.whenOutputCopied().isDone()) {
+            // The blocked write holds the lock that the final flush needs.
+            System.exit(signalExitCode.join());
         }
     }
 

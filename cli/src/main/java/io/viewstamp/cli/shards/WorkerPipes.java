@@ -8,10 +8,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,10 @@ final class WorkerPipes {
     /** A longer line is no answer, and is copied without being buffered. */
     private static final int MAX_RESPONSE_BYTES = 4096;
 
-    private static final Duration OUTPUT_TIMEOUT = Duration.ofSeconds(1);
+    /** The worker blocks once this much of its output waits for a slow reader. Until then, its answers are read. */
+    private static final int MAX_QUEUED_OUTPUT_BYTES = 16 << 20;
+
+    private static final int QUEUE_ENTRY_BYTES = 64;
 
     private final ObjectMapper mapper = new ObjectMapper();
     private final Executor writer = Executors.newSingleThreadExecutor(
@@ -29,12 +33,15 @@ final class WorkerPipes {
     /** Ignores a closed pipe: such a worker has exited, or is ended at the release timeout. */
     private final PrintStream input;
 
-    private final Thread reader;
+    private final Executor copier = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("viewstamp-output-copier").daemon().factory());
+    private final Semaphore freeQueueBytes = new Semaphore(MAX_QUEUED_OUTPUT_BYTES);
+    private final CompletableFuture<Boolean> outputCopied = new CompletableFuture<>();
 
     /** Passes the shard of each answer to {@code onReleased}, and copies all other output to {@code otherOutput}. */
     WorkerPipes(OutputStream workerInput, InputStream workerOutput, PrintStream otherOutput, IntConsumer onReleased) {
         input = new PrintStream(workerInput, true, StandardCharsets.UTF_8);
-        reader = Thread.ofPlatform()
+        Thread.ofPlatform()
                 .name("viewstamp-worker-output")
                 .daemon()
                 .start(() -> readOutput(workerOutput, otherOutput, onReleased));
@@ -53,9 +60,19 @@ final class WorkerPipes {
         writer.execute(input::close);
     }
 
-    /** Waits for the last output of a worker that has exited. */
-    void drainOutput() throws InterruptedException {
-        reader.join(OUTPUT_TIMEOUT);
+    /** Completes once the worker's output has ended, and all of it was copied. */
+    CompletableFuture<?> whenOutputCopied() {
+        return outputCopied;
+    }
+
+    private void copyOutput(byte[] bytes, PrintStream otherOutput) {
+        int queuedBytes = bytes.length + QUEUE_ENTRY_BYTES;
+        freeQueueBytes.acquireUninterruptibly(queuedBytes);
+        copier.execute(() -> {
+            otherOutput.writeBytes(bytes);
+            otherOutput.flush();
+            freeQueueBytes.release(queuedBytes);
+        });
     }
 
     private void sendLine(String line) {
@@ -79,8 +96,7 @@ final class WorkerPipes {
                     if (shard.isPresent()) {
                         onReleased.accept(shard.getAsInt());
                     } else {
-                        buffer.writeTo(otherOutput);
-                        otherOutput.flush();
+                        copyOutput(buffer.toByteArray(), otherOutput);
                     }
                     buffer.reset();
                     isLineStart = isLineEnd;
@@ -88,6 +104,8 @@ final class WorkerPipes {
             } while (next >= 0);
         } catch (IOException e) {
             LoggerFactory.getLogger(WorkerPipes.class).debug("cannot read the output of COMMAND", e);
+        } finally {
+            copier.execute(() -> outputCopied.complete(true));
         }
     }
 

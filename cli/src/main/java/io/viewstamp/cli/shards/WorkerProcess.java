@@ -128,8 +128,8 @@ final class WorkerProcess {
         releases.values().forEach(release -> release.answered().complete(false));
     }
 
-    void drainOutput() throws InterruptedException {
-        pipes.drainOutput();
+    CompletableFuture<?> whenOutputCopied() {
+        return pipes.whenOutputCopied();
     }
 
     /** Ignores an answer without a request. */

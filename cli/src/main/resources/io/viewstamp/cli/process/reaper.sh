@@ -16,8 +16,8 @@ exec 3>&2 2>/dev/null
 exit_code=$?
 
 # The JVM reads the exit code from the process name, and ends the remaining descendants.
-printf 'exit_code=%d' "$exit_code" >/proc/$$/comm || exit "$exit_code"
-while children=() && read -r -a children </proc/$$/task/$$/children; ((${#children[@]})); do
+printf 'exit_code=%d' "$exit_code" >/proc/$$/comm
+while grep -qs "^PPid:[[:space:]]$$\$" /proc/[0-9]*/status || (($? > 128)); do
   sleep 0.01
 done
 exit "$exit_code"

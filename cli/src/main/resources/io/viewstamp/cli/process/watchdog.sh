@@ -1,10 +1,10 @@
 # Kills a command's processes when standard input ends, or when the latest deadline on it passes.
 # A deadline is one line: a value of /proc/uptime in centiseconds, and a semicolon.
 #
-# Arguments: the command's session id, the soft RLIMIT_LOCKS that marks its processes, and the pids of the JVM and reaper.sh.
+# Arguments: the command's session id, the soft RLIMIT_LOCKS that marks its processes, and the pid of reaper.sh.
 # A service manager sends its stop signal to every process.
 trap '' HUP INT QUIT ABRT USR1 USR2 PIPE ALRM TERM TSTP
-session_id=$1 marker=$2 jvm_pid=$3 reaper_pid=$4
+session_id=$1 marker=$2 reaper_pid=$3
 stopped=()
 
 stop_children() {
@@ -48,9 +48,6 @@ done
 
 kill -STOP -- "-$session_id"
 stop_tree "$reaper_pid"
-# While the JVM exists, it is the parent of this script, and of every orphan if the reaper was killed.
-read -r _ _ _ parent_pid _ </proc/$$/stat
-((parent_pid != jvm_pid)) || stop_children "$jvm_pid"
 previous_count=-1
 while ((${#stopped[@]} > previous_count)); do
   previous_count=${#stopped[@]}

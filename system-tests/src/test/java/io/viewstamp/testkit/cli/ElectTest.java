@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -236,6 +237,29 @@ class ElectTest {
 
         assertThat(elect.inputReader().lines()).containsExactlyElementsOf(variables.values());
         assertThat(elect.waitFor()).isZero();
+    }
+
+    @Test
+    void childThatTheJvmInheritedIsNotEnded(@TempDir Path directory) throws Exception {
+        Path output = directory.resolve("count");
+        Process elect = cli.startThroughLauncher(
+                Map.of("OUTPUT", output.toString()), "elect inherited -- seq 1000 > >(wc -l >$OUTPUT)");
+
+        assertThat(elect.waitFor()).isZero();
+        Polling.waitUntil(
+                "the line count", Duration.ofSeconds(20), () -> output.toFile().length() > 0);
+        assertThat(output).hasContent("1000");
+    }
+
+    @Test
+    void treeOfAKilledReaperEndsBeforeTheSuccessorLeads() throws Exception {
+        Process elect = cli.startProcess(
+                "elect", "reaper", "--ttl", "3s", "--", "sh", "-c", UNMARKED_DAEMON + "echo $PPID; sleep 600");
+        List<Long> pids = readPids(elect);
+
+        Signal.KILL.sendToProcess(readPids(elect).getFirst());
+
+        assertEndedBeforeSuccessor("reaper", pids);
     }
 
     /** The leader, whose TTL is 3 s, must outlast several renewals, and its tree must end with it. */

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The commands "shards" and "session" against node processes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -166,6 +167,24 @@ class ShardsTest {
         assertThat(CommandRunner.readLine(worker)).hasSize(9000);
         assertThat(worker.waitFor()).isEqualTo(42);
         assertThat(cli.run("session list").getText()).doesNotContain("exiting");
+    }
+
+    @Test
+    void blockedOutputPreventsNeitherAHandoffNorTheExit(@TempDir Path directory) throws Exception {
+        Path finished = directory.resolve("finished");
+        Process worker = startWorker("blocked --shards 1 --worker blocked --release-timeout 5s", """
+                read -r _; echo acquired; seq 100000
+                read -r _; echo '{"event": "released", "shard": 0}'; read -r _
+                touch\s""" + finished);
+        expectLines(worker, "acquired");
+
+        Signal.TERM.sendToProcess(worker.pid());
+
+        assertThat(worker.waitFor(CommandRunner.TIMEOUT))
+                .as("the worker has exited")
+                .isTrue();
+        assertThat(worker.exitValue()).isEqualTo(Signal.TERM.getExitCode());
+        assertThat(finished).exists();
     }
 
     @Test
