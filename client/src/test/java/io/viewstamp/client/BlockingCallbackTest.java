@@ -32,12 +32,13 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     private final List<String> events = new CopyOnWriteArrayList<>();
 
     private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
-    private final Namespace pooledNamespace = ViewstampClient.builder()
+    private final ViewstampClient pooledClient = ViewstampClient.builder()
             .endpoints("a:1")
             .environment(loop, cluster)
-            .build()
-            .getNamespace(ScriptedCluster.NAMESPACE);
+            .build();
+    private final Namespace pooledNamespace = pooledClient.getNamespace(ScriptedCluster.NAMESPACE);
     private volatile Consumer<String> callbackBody = event -> {};
+    private Session session;
     private Exchange grants;
 
     @Override
@@ -69,8 +70,8 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     }
 
     private void acquireShards(ShardOptions options, int shardCount) {
-        CompletableFuture<ShardMembership> joined =
-                cluster.openSession(pooledNamespace, 9000).joinShardSetAsync("s", 8, "worker", options, this);
+        session = cluster.openSession(pooledNamespace, 9000);
+        CompletableFuture<ShardMembership> joined = session.joinShardSetAsync("s", 8, "worker", options, this);
         grants = a.take(WATCH_GRANTS);
         a.takeCommand(JOIN_SHARD_SET)
                 .respond(CommandResult.newBuilder().setMembership(ShardMembershipInfo.getDefaultInstance()));
@@ -100,6 +101,8 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
             for (Exchange write : a.takeWrites()) {
                 if (write.getCommand().hasResign()) {
                     events.add("resigned " + write.getCommand().getResign().getElection());
+                } else if (write.getCommand().hasCloseSession()) {
+                    events.add("session closed");
                 }
                 write.respondWithRevision(11);
             }
@@ -194,5 +197,21 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         waitUntil(() -> events.size() == blocked.size());
 
         assertThat(blocked).noneMatch(CompletableFuture::isDone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void closeInsideACallbackReturnsAndEndsTheSessionAfterIt(boolean closesClient) {
+        acquireShards(SERIAL, 2);
+        callbackBody = event -> {
+            if (event.equals("released 0")) {
+                Runnable close = closesClient ? pooledClient::close : session::close;
+                close.run();
+            }
+        };
+        requestReleases(0);
+        waitForEvent("session closed");
+
+        assertThat(events).containsSubsequence("released 0", "released 1", "session closed");
     }
 }

@@ -66,6 +66,19 @@ final class ScriptedCluster implements Transport {
             respond(Response.newBuilder().setWrite(result));
         }
 
+        /** Delivers further bytes of a response, without completing it. */
+        void respondPartially() {
+            link.listener.onPartialFrame(ByteBuffer.wrap(
+                    Response.newBuilder().setId(request.getId()).build().toByteArray()));
+        }
+
+        void reportUploadProgress() {
+            link.listener.onFrame(ByteBuffer.wrap(Response.newBuilder()
+                    .setUploadProgress(Empty.getDefaultInstance())
+                    .build()
+                    .toByteArray()));
+        }
+
         void respondWithRevision(long revision) {
             respond(CommandResult.newBuilder().setRevision(revision));
         }

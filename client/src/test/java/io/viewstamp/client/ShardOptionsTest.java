@@ -219,4 +219,16 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
                 .hasMessageContaining("needs an instanceId");
         assertThat(a.takeWrites()).isEmpty();
     }
+
+    @Test
+    void joinOfASecondSetIsNotTheFirstJoinOfTheClient() {
+        Exchange first = sendJoin(OPTIONS);
+        CompletableFuture<ShardMembership> second = session.joinShardSetAsync("t", 4, "worker", OPTIONS, this);
+        loop.runDueTasks();
+        acceptJoin(first);
+
+        assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
+                .isEqualTo(INCARNATION);
+        assertThat(second).isNotDone();
+    }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,22 +115,23 @@ final class ClientContext {
 
     /**
      * Like {@link #runWithTimeout}, for an operation that releases shards. The future also waits for the signal from
-     * {@code shardsStopped}, and the timeout starts there.
+     * {@code shardsStopped}, and the timeout starts there. A callback of a {@code released} membership does not wait at all.
      */
     VoidFuture runRelease(
-            String description, long timeoutNanos, Supplier<Signal> operation, Supplier<Signal> shardsStopped) {
+            String description,
+            long timeoutNanos,
+            Supplier<Signal> operation,
+            Supplier<Signal> shardsStopped,
+            Predicate<DefaultShardMembership> released) {
         VoidFuture future = new VoidFuture(getResultExecutor());
-        Supplier<Signal> awaited = skipInsideCallback(shardsStopped);
         runOnLoop(() -> {
             Signal done = operation.get();
-            awaited.get().addListener(failure -> finishWithTimeout(future, description, timeoutNanos, done));
+            shardsStopped.get().addListener(failure -> finishWithTimeout(future, description, timeoutNanos, done));
         });
+        if (ShardHolder.isCallbackBlocking(released)) {
+            future.finish(null);
+        }
         return future;
-    }
-
-    /** Returns {@code shardsStopped}, unless the calling thread is a shard callback that would wait for itself. */
-    static Supplier<Signal> skipInsideCallback(Supplier<Signal> shardsStopped) {
-        return ShardHolder.isCallbackBlocking() ? () -> Signal.allOf(List.of()) : shardsStopped;
     }
 
     private void finishWithTimeout(VoidFuture future, String description, long timeoutNanos, Signal done) {

@@ -14,7 +14,6 @@ import io.viewstamp.client.spi.ClientLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -73,15 +72,17 @@ public final class DefaultClient implements ViewstampClient {
     @Override
     public CompletableFuture<Void> closeAsync() {
         VoidFuture future = new VoidFuture(context.getResultExecutor());
-        Supplier<Signal> shardsStopped =
-                ClientContext.skipInsideCallback(context.getShardRegistry()::createStoppedSignal);
         context.runOnLoop(() -> runCloseStep(() -> {
             closed.addListener(failure -> future.finish(null));
             context.refuseNewSessions();
             Signal sessionsEnded = Signal.allOf(
                     listSessions().stream().map(DefaultSession::startClose).toList());
-            shardsStopped.get().addListener(failure -> shutDownAfter(sessionsEnded));
+            context.getShardRegistry().createStoppedSignal().addListener(failure -> shutDownAfter(sessionsEnded));
         }));
+        if (ShardHolder.isCallbackBlocking(
+                membership -> context.equals(membership.getSession().getContext()))) {
+            future.finish(null);
+        }
         return future;
     }
 

@@ -173,7 +173,11 @@ final class DefaultSession implements Session {
     public CompletableFuture<Void> closeAsync() {
         stopReason.compareAndSet(null, LossReason.RESIGNED);
         return context.runRelease(
-                "closing session " + getId(), namespace.getTimeoutNanos(), this::startClose, this::createStoppedSignal);
+                "closing session " + getId(),
+                namespace.getTimeoutNanos(),
+                this::startClose,
+                this::createStoppedSignal,
+                membership -> equals(membership.getSession()));
     }
 
     Signal startMembership(String shardSet, DefaultShardMembership membership) {

@@ -127,7 +127,8 @@ final class DefaultShardMembership implements ShardMembership {
                         "leaving shard set '" + shardSet + "'",
                         session.getNamespace().getTimeoutNanos(),
                         this::startLeave,
-                        this::createStoppedSignal);
+                        this::createStoppedSignal,
+                        this::equals);
         holders.values().forEach(holder -> holder.getOwnership().requestLoss(LossReason.RESIGNED));
         return future;
     }
@@ -313,10 +314,15 @@ final class DefaultShardMembership implements ShardMembership {
             reject(session.createEndedFailure());
             return;
         }
+        ShardRegistry.Incarnation earlier = getIncarnations().get(getInstanceId());
+        if (earlier != null && !earlier.firstJoinEnded().hasFired()) {
+            earlier.firstJoinEnded().addListener(failure -> sendJoin());
+            return;
+        }
         joinSent = true;
         tokenFloor = Math.max(tokenFloor, session.getResignedRevision());
         session.openGrantStream();
-        long incarnation = getIncarnations().getOrDefault(getInstanceId(), 0L);
+        long incarnation = earlier == null ? 0 : earlier.number();
         if (incarnation == 0) {
             // This join may take effect although it is never answered, so no later one counts as the first.
             setIncarnation(session.getReference().getGeneration());
@@ -365,16 +371,16 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     private ShardRegistry.InstanceId getInstanceId() {
-        return new ShardRegistry.InstanceId(setId, join.getInstanceId());
+        return new ShardRegistry.InstanceId(setId.namespace(), join.getInstanceId());
     }
 
-    private Map<ShardRegistry.InstanceId, Long> getIncarnations() {
+    private Map<ShardRegistry.InstanceId, ShardRegistry.Incarnation> getIncarnations() {
         return session.getContext().getShardRegistry().incarnations;
     }
 
     private void setIncarnation(long incarnation) {
         if (!join.getInstanceId().isEmpty()) {
-            getIncarnations().put(getInstanceId(), incarnation);
+            getIncarnations().put(getInstanceId(), new ShardRegistry.Incarnation(incarnation, joined));
         }
     }
 

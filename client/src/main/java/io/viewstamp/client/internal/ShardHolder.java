@@ -16,6 +16,7 @@ import io.viewstamp.protocol.ShardResignReason;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +34,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
         CANCELLED
     }
 
-    private static final ThreadLocal<Boolean> IS_IN_CALLBACK = ThreadLocal.withInitial(() -> false);
+    private static final ThreadLocal<@Nullable DefaultShardMembership> CALLBACK_MEMBERSHIP = new ThreadLocal<>();
 
     private final DefaultShardMembership membership;
     private final ClientContext context;
@@ -76,9 +77,10 @@ final class ShardHolder implements DefaultLeadership.Holder {
         this.releaseAlarm = new Alarm(context.getRuntime(), this::checkReleaseTimeout);
     }
 
-    /** True while a shard callback starts a blocking call, which therefore cannot wait for shard callbacks. */
-    static boolean isCallbackBlocking() {
-        return IoThreads.isStartingBlockingCall() && IS_IN_CALLBACK.get();
+    /** True while a callback of an {@code awaited} membership starts a blocking call, which would wait for itself. */
+    static boolean isCallbackBlocking(Predicate<DefaultShardMembership> awaited) {
+        DefaultShardMembership current = CALLBACK_MEMBERSHIP.get();
+        return IoThreads.isStartingBlockingCall() && current != null && awaited.test(current);
     }
 
     DefaultShardMembership getMembership() {
@@ -219,9 +221,9 @@ final class ShardHolder implements DefaultLeadership.Holder {
             callbackStartNanos = nowNanos;
             listenerState.lastCallbackStartNanos = nowNanos;
         }
-        IS_IN_CALLBACK.set(true);
+        CALLBACK_MEMBERSHIP.set(membership);
         boolean succeeded = SerialExecutor.runListener(callback);
-        IS_IN_CALLBACK.set(false);
+        CALLBACK_MEMBERSHIP.remove();
         callbackStartNanos = Durations.NEVER;
         return succeeded;
     }

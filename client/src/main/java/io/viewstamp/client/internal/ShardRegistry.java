@@ -20,7 +20,10 @@ final class ShardRegistry {
 
     private record ShardId(SetId setId, int shard) {}
 
-    record InstanceId(SetId setId, String id) {}
+    record InstanceId(String namespace, String id) {}
+
+    /** The rank of this client among the processes with one instance id. It is the same in every set, so that the same one wins. */
+    record Incarnation(long number, Signal firstJoinEnded) {}
 
     /** What the grants of one listener in one set share, across memberships. */
     static final class ListenerState {
@@ -43,7 +46,7 @@ final class ShardRegistry {
     private final Map<SetId, IdentityHashMap<ShardListener, ListenerState>> listenersBySet = new HashMap<>();
 
     /** Kept for the life of the client, so that only its first join with an instance id displaces a newer process. */
-    final Map<InstanceId, Long> incarnations = new HashMap<>();
+    final Map<InstanceId, Incarnation> incarnations = new HashMap<>();
 
     /** See {@link HandoffWarmUp}. */
     boolean isWarmedUp;

@@ -197,7 +197,7 @@ final class NettyConnection implements Transport.Connection {
                     fail("frame length " + frameBytes + " is outside 0 to " + MAX_FRAME_BYTES
                             + "; is this a Viewstamp port?");
                 } else if (input.readableBytes() < Integer.BYTES + frameBytes) {
-                    return;
+                    break;
                 } else {
                     ByteBuffer frame = input.nioBuffer(input.readerIndex() + Integer.BYTES, frameBytes);
                     input.skipBytes(Integer.BYTES + frameBytes);
@@ -206,6 +206,9 @@ final class NettyConnection implements Transport.Connection {
             }
             if (closed) {
                 input.skipBytes(input.readableBytes());
+            } else if (input.isReadable()) {
+                int offset = Math.min(Integer.BYTES, input.readableBytes());
+                listener.onPartialFrame(input.nioBuffer(input.readerIndex() + offset, input.readableBytes() - offset));
             }
         }
 

@@ -25,6 +25,9 @@ public interface Transport {
         /** Receives one frame without its length prefix. {@code frame} is valid only during this call. */
         void onFrame(ByteBuffer frame);
 
+        /** Bytes have arrived that end inside a frame. {@code prefix} is its start, may be empty, and is valid only during this call. */
+        default void onPartialFrame(ByteBuffer prefix) {}
+
         /** The host has accepted the connection, although the node may not have. */
         default void onConnected() {}
 

@@ -170,8 +170,14 @@ public final class FramedChannel implements ConnectionHandler {
         }
         try {
             getListener().onFrame(buffer, offset, length);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException e) {
             LOG.debug("Cannot handle a frame of {} bytes", length, e);
+            abort(e.toString());
+        } catch (RuntimeException e) {
+            // A replica fails by itself after an exception. Any other must not let one frame end the node.
+            if (logThrottle.tryAcquire("frame", loop.getNanoTime())) {
+                LOG.error("Closing a connection after an internal error in a frame of {} bytes", length, e);
+            }
             abort(e.toString());
         }
     }

@@ -36,6 +36,11 @@ final class Attempt extends OpenRequest {
     }
 
     @Override
+    protected boolean isAbandoned() {
+        return call == null;
+    }
+
+    @Override
     protected void onResponse(Response response, long nowNanos) {
         if (call != null) {
             channel.onResponse(call, this, response, nowNanos);

@@ -48,6 +48,9 @@ public final class Call implements Runnable {
     @Nullable
     Attempt openAttempts;
 
+    /** True once a renewal has been sent to a second member, while it waits for the first. */
+    boolean isDuplicated;
+
     /** The exactly-once number of a write; 0 before its first attempt under the current client id. */
     long requestNumber;
 
@@ -145,6 +148,11 @@ public final class Call implements Runnable {
     /** Returns true if a write that ends now, without a result, may be applied. */
     boolean mayBeApplied() {
         return outcomeUnknown || (kind == Kind.WRITE && openAttempts != null);
+    }
+
+    void addOpenAttempt(Attempt added) {
+        added.previous = openAttempts;
+        openAttempts = added;
     }
 
     /** Stops waiting for the response to {@code closed}. */

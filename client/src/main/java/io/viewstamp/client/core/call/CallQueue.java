@@ -114,9 +114,8 @@ final class CallQueue {
     }
 
     void markSent(Call call, Attempt attempt) {
-        attempt.previous = call.openAttempts;
         attempt.member.addCall(attempt.sentNanos);
-        call.openAttempts = attempt;
+        call.addOpenAttempt(attempt);
         call.attempt = attempt;
         inFlightCount++;
         nextUnsent = call.next;

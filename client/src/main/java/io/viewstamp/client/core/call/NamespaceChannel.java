@@ -142,6 +142,7 @@ public final class NamespaceChannel {
             outageDetector.onTimer(nowNanos);
             selector.markLateMembers(nowNanos);
             sendCalls(nowNanos);
+            duplicateLateRenewals(nowNanos);
         }
     }
 
@@ -151,6 +152,7 @@ public final class NamespaceChannel {
         }
         routes.onConnectionChanged(connection, runtime.getNowNanos());
         sendCalls();
+        duplicateLateRenewals(runtime.getNowNanos());
     }
 
     void onAddressChanged(RouteMember member) {
@@ -237,11 +239,34 @@ public final class NamespaceChannel {
             if (call.kind != Call.Kind.RENEWAL && !scheduler.tryAcquireTurn(sendTask, latestNanos, nowNanos)) {
                 return;
             }
-            sendAttempt(call, member, nowNanos);
+            calls.getQueue(call).markSent(call, sendAttempt(call, member, nowNanos));
         }
     }
 
-    private void sendAttempt(Call call, Member member, long nowNanos) {
+    /**
+     * A renewal cannot overtake the bytes that are queued on its connection, and its member is not late while it answers those. After
+     * half of its timeout it therefore also goes to another member.
+     */
+    private void duplicateLateRenewals(long nowNanos) {
+        for (Call call = calls.getQueue(Call.Kind.RENEWAL).getHead(); call != null; call = call.next) {
+            Attempt first = call.attempt;
+            if (first == null || call.isDuplicated || first.previous != null) {
+                continue;
+            }
+            long dueNanos = first.sentNanos + (call.deadlineNanos - first.sentNanos) / 2;
+            if (nowNanos < dueNanos) {
+                runtime.wakeAt(dueNanos);
+                continue;
+            }
+            Member second = selector.selectSecondMember(first.member, nowNanos);
+            if (second != null) {
+                call.isDuplicated = true;
+                call.addOpenAttempt(sendAttempt(call, second, nowNanos));
+            }
+        }
+    }
+
+    private Attempt sendAttempt(Call call, Member member, long nowNanos) {
         Request.Builder request =
                 call.requestFactory == null ? calls.writes.createAttempt(call) : call.requestFactory.get();
         long timeoutMillis =
@@ -253,7 +278,7 @@ public final class NamespaceChannel {
             member.connection.retain();
         }
         member.connection.sendRequest(request, attempt, nowNanos);
-        calls.getQueue(call).markSent(call, attempt);
+        return attempt;
     }
 
     /** A repeated registration only leaves an unused client-table entry, so it is retried like a read. */

@@ -61,6 +61,9 @@ public final class NodeConnection {
     private static final ExponentialBackoff PING_REPEAT_NANOS =
             new ExponentialBackoff(250 * MILLISECOND_NANOS, MAX_PING_DELAY_NANOS);
 
+    /** A connection that has carried only the backlog of ended calls for this long is replaced, which discards the rest. */
+    private static final long ABANDONED_BACKLOG_NANOS = 3 * SECOND_NANOS;
+
     private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND_NANOS;
     private static final ExponentialBackoff RECONNECT_DELAY_NANOS =
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
@@ -70,6 +73,7 @@ public final class NodeConnection {
     private final String address;
     private final RequestTable requests = new RequestTable();
     private final RoundTripEstimator roundTrips = new RoundTripEstimator();
+    private final TransferProgress transfers = new TransferProgress();
     private final SendScheduler scheduler;
 
     /** Separate from the client's timer, so that a prompt response can cancel it. See journal/client-policy.md. */
@@ -105,6 +109,9 @@ public final class NodeConnection {
 
     /** The start of the handshake or ping that no response has followed yet. */
     private long probeStartNanos = NEVER;
+
+    /** The first of the latest responses that were all long delayed, and that no call waited for. */
+    private long abandonedSinceNanos = NEVER;
 
     /** Pings since the last other response. */
     private int pingCount;
@@ -166,6 +173,16 @@ public final class NodeConnection {
         return unresponsive;
     }
 
+    /** Returns the time before which no response is late, because a request or response is still on its way. */
+    public long getTransferDeadlineNanos() {
+        return transfers.getTransferDeadlineNanos();
+    }
+
+    /** True while the bytes of a frame keep arriving. */
+    public boolean isDownloading(long nowNanos) {
+        return transfers.isDownloading(nowNanos);
+    }
+
     /** Returns why the last connection ended, or null if a handshake has succeeded since. */
     @Nullable
     public Failure getLastFailure() {
@@ -214,6 +231,7 @@ public final class NodeConnection {
         if (probeStartNanos == NEVER) {
             responseAlarm.wakeAt(getNextPingNanos(nowNanos));
         }
+        transfers.onRequestSent(built.getSerializedSize(), nowNanos);
         sendMessage(built);
     }
 
@@ -289,7 +307,11 @@ public final class NodeConnection {
 
     private void checkProbe(long nowNanos) {
         long timeoutNanos = ready ? roundTrips.getTimeoutNanos(nowNanos) : UNRESPONSIVE_NANOS;
-        long suspicionNanos = probeStartNanos + timeoutNanos;
+        if (ready && isDownloading(nowNanos)) {
+            // Calls that wait behind the frame still move, but the connection and its streams stay.
+            probeStartNanos = Math.max(probeStartNanos, nowNanos - timeoutNanos);
+        }
+        long suspicionNanos = Math.max(probeStartNanos + timeoutNanos, getTransferDeadlineNanos());
         if (isDue(suspicionNanos + getFailureTimeoutNanos(), nowNanos)) {
             timeoutCount += ready ? 1 : 0;
             failUnavailable(ready ? "no response to ping" : "no response to the handshake");
@@ -309,6 +331,8 @@ public final class NodeConnection {
         if (suspected != nowSuspected || unresponsive != nowUnresponsive) {
             suspected = nowSuspected;
             unresponsive = nowUnresponsive;
+            // The timer may be set for the failure timeout, which is later than a new suspicion.
+            runtime.wakeAt(nowSuspected ? NEVER : getTransferDeadlineNanos());
             pool.getListener().onSuspicionChanged();
         }
     }
@@ -326,7 +350,9 @@ public final class NodeConnection {
         connectRequested = false;
         probeStartNanos = NEVER;
         pingCount = 0;
+        abandonedSinceNanos = NEVER;
         requests.clear();
+        transfers.onDisconnected();
         scheduler.onDisconnected();
     }
 
@@ -351,6 +377,13 @@ public final class NodeConnection {
                 public void onFrame(ByteBuffer frame) {
                     if (generation == openedGeneration) {
                         receiveFrame(frame);
+                    }
+                }
+
+                @Override
+                public void onPartialFrame(ByteBuffer prefix) {
+                    if (generation == openedGeneration) {
+                        receivePartialFrame(prefix);
                     }
                 }
 
@@ -388,10 +421,20 @@ public final class NodeConnection {
         runtime.wakeAt(nowNanos + UNRESPONSIVE_NANOS);
     }
 
+    private void receivePartialFrame(ByteBuffer prefix) {
+        OpenRequest request = requests.get(TransferProgress.readResponseId(prefix));
+        boolean isAwaited = request != null && request.weight > 0;
+        transfers.onPartialFrame(isAwaited, runtime.getNowNanos());
+        if (isAwaited) {
+            setSuspicion(false, false);
+        }
+    }
+
     private void receiveFrame(ByteBuffer frame) {
         long nowNanos = runtime.getNowNanos();
         int frameBytes = frame.remaining();
         lastFrameNanos = nowNanos;
+        transfers.onFrameEnded();
         try {
             if (!ready) {
                 completeHandshake(HelloReply.parseFrom(frame), nowNanos);
@@ -401,6 +444,9 @@ public final class NodeConnection {
             failureCount = 0;
             if (response.hasAddressChange()) {
                 pool.getListener().onAddressChanged(response.getAddressChange());
+            } else if (response.hasUploadProgress()) {
+                transfers.onUploadProgress(nowNanos);
+                setSuspicion(false, false);
             } else if (response.hasRouteChange()) {
                 pool.getListener().onRouteChanged(response.getRouteChange(), this);
             } else {
@@ -433,6 +479,9 @@ public final class NodeConnection {
         if (recovered) {
             pool.getListener().onSuspicionChanged();
         }
+        if (timed && nowNanos - abandonedSinceNanos > ABANDONED_BACKLOG_NANOS) {
+            failUnavailable("the link is too slow for the calls that were sent");
+        }
         scheduler.resumeSenders(nowNanos);
     }
 
@@ -443,6 +492,10 @@ public final class NodeConnection {
             scheduler.recordResponse(frameBytes, networkDelayNanos, request.sentNanos, nowNanos);
         }
         scheduler.releaseWeight(request.weight);
+        abandonedSinceNanos =
+                request.isAbandoned() && networkDelayNanos > ABANDONED_BACKLOG_NANOS && scheduler.hasRequestsInFlight()
+                        ? Math.min(abandonedSinceNanos, nowNanos)
+                        : NEVER;
         request.weight = 0;
         waitingSinceNanos = nowNanos;
         timeoutCount = 0;

@@ -38,5 +38,10 @@ public abstract class OpenRequest {
         };
     }
 
+    /** True if no call waits for the response any more. */
+    protected boolean isAbandoned() {
+        return false;
+    }
+
     protected abstract void onResponse(Response response, long nowNanos);
 }

@@ -53,8 +53,9 @@ public final class Member {
         return callCount > 0;
     }
 
-    long getWaitingSinceNanos() {
-        return waitingSinceNanos;
+    /** Returns the time at which its calls will have had no response for {@code timeoutNanos}, and none is on its way. */
+    long getLateNanos(long timeoutNanos) {
+        return Math.max(waitingSinceNanos + timeoutNanos, connection.getTransferDeadlineNanos());
     }
 
     /** True if its calls should also be sent to another member. */

@@ -86,7 +86,10 @@ public final class MemberSelector {
     /** Reopening a stream costs more than a call, so streams stay with a suspected member in use until its failure is confirmed. */
     public boolean mustMoveStreams(Member member) {
         boolean inUse = member == getPrimary() || (isPreferred(member) && member != formerPrimary);
-        return member.connection.isUnresponsive() || (member.connection.isSuspected() && !inUse);
+        return member.connection.isUnresponsive()
+                || (member.connection.isSuspected()
+                        && !inUse
+                        && !member.connection.isDownloading(runtime.getNowNanos()));
     }
 
     void startSpreading(long nowNanos) {
@@ -214,6 +217,24 @@ public final class MemberSelector {
         return selectUnhealthyMember(nowNanos);
     }
 
+    /** Returns a healthy member other than {@code busy} with a ready connection. If there is none, connects to one. */
+    @Nullable
+    public Member selectSecondMember(Member busy, long nowNanos) {
+        List<Member> others = candidates.stream()
+                .filter(member -> member != busy && isHealthy(member, nowNanos))
+                .toList();
+        Member ready = others.stream()
+                .filter(member -> member.connection.isReady())
+                .findFirst()
+                .orElse(null);
+        if (ready == null && !others.isEmpty()) {
+            others.get(0).connection.ensureConnected(nowNanos);
+        } else if (ready == null) {
+            dialUnhealthyMember(nowNanos);
+        }
+        return ready;
+    }
+
     private boolean isSettling(long nowNanos) {
         return nowNanos < settledNanos
                 && selectedMember != null
@@ -257,11 +278,11 @@ public final class MemberSelector {
                                 MIN_LATE_NANOS,
                                 2 * member.connection.getRoundTrips().getTimeoutNanos(nowNanos))
                         << Math.min(lateCount, MAX_DOUBLING_COUNT);
-                if (nowNanos - member.getWaitingSinceNanos() >= timeoutNanos) {
+                if (nowNanos >= member.getLateNanos(timeoutNanos)) {
                     lateCount++;
                     member.markLateUntil(nowNanos + 4 * timeoutNanos);
                 }
-                runtime.wakeAt(member.getWaitingSinceNanos() + timeoutNanos);
+                runtime.wakeAt(member.getLateNanos(timeoutNanos));
             }
         }
     }
