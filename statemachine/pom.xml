@@ -42,6 +42,13 @@
           </importPaths>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- HeapAccountingTest needs full collections that leave no dead objects. -->
+          <argLine>--sun-misc-unsafe-memory-access=allow -XX:MarkSweepDeadRatio=0</argLine>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -15,6 +15,7 @@ public final class ChunkPool {
     static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final ArrayDeque<byte[]> CHUNKS = new ArrayDeque<>();
+    private static long maxChunkCount = MAX_CHUNK_COUNT;
     private static int minCountSinceTrim;
     private static long lastTrimNanos;
 
@@ -28,7 +29,7 @@ public final class ChunkPool {
     }
 
     static synchronized void releaseChunk(byte[] chunk) {
-        if (chunk.length == CHUNK_BYTES && CHUNKS.size() < MAX_CHUNK_COUNT) {
+        if (chunk.length == CHUNK_BYTES && CHUNKS.size() < maxChunkCount) {
             CHUNKS.addLast(chunk);
         }
     }
@@ -44,9 +45,10 @@ public final class ChunkPool {
         }
     }
 
-    /** Discards the chunks beyond {@code maxBytes}. */
+    /** Discards the chunks beyond {@code maxBytes}, now and when they are released. */
     public static synchronized void limitBytes(long maxBytes) {
-        while (CHUNKS.size() > maxBytes / CHUNK_BYTES) {
+        maxChunkCount = Math.min(MAX_CHUNK_COUNT, maxBytes / CHUNK_BYTES);
+        while (CHUNKS.size() > maxChunkCount) {
             CHUNKS.removeFirst();
         }
         minCountSinceTrim = Math.min(minCountSinceTrim, CHUNKS.size());

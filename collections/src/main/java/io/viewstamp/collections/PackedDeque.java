@@ -32,6 +32,8 @@ public final class PackedDeque {
     /** A snapshot may read the bytes below this offset, so they are neither overwritten nor returned to the pool. */
     private long sharedEndOffset;
 
+    private long retainedBytes;
+
     public PackedDeque(long firstIndex) {
         this(new LongDeque(firstIndex), new ArrayList<>());
         offsets.addLast(0);
@@ -58,6 +60,17 @@ public final class PackedDeque {
 
     public byte[] get(long index) {
         return getPrefix(index, Integer.MAX_VALUE);
+    }
+
+    /** As {@link #get}, but an element that was added by reference is not copied. */
+    public byte[] getOriginal(long index) {
+        Map.Entry<Long, List<byte[]>> run = findRun(index);
+        return run == null ? get(index) : run.getValue().get((int) (index - run.getKey()));
+    }
+
+    /** Returns the length of the removed elements that open snapshots keep in memory. */
+    public long getRetainedBytes() {
+        return retainedBytes;
     }
 
     /** Returns at most the first {@code maxBytes} of an element. */
@@ -138,6 +151,7 @@ public final class PackedDeque {
     }
 
     public void removeBefore(long index) {
+        retainedBytes += Math.max(0, Math.min(sharedEndOffset, offsets.get(index)) - offsets.get(getFirstIndex()));
         if (!referencedRuns.isEmpty()) {
             removeReferencesBefore(index);
         }
@@ -214,7 +228,10 @@ public final class PackedDeque {
         public void release() {
             if (!released) {
                 released = true;
-                sharedEndOffset = --openSnapshotCount == 0 ? 0 : sharedEndOffset;
+                if (--openSnapshotCount == 0) {
+                    sharedEndOffset = 0;
+                    retainedBytes = 0;
+                }
             }
         }
     }

@@ -29,6 +29,10 @@ final class ApplyQueue {
         return tasks.isEmpty();
     }
 
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
     void addEntry(BooleanSupplier step, int sizeBytes) {
         tasks.add(new Task(step, sizeBytes + TASK_OVERHEAD_BYTES));
         queuedBytes += sizeBytes + TASK_OVERHEAD_BYTES;

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The state machine of one replica and, while that replica is the serving primary, its request handling. */
 public interface GroupService {
@@ -63,8 +64,21 @@ public interface GroupService {
     /** Returns the highest feature level that this replica has executed or, as the primary, appended. */
     int getFeatureLevel();
 
-    /** Handles a request addressed to this group; only while serving if it {@link #needsPrimary}. Invalid input gets a failure. */
-    void handle(ClientRequest request, Caller caller);
+    /**
+     * Handles a request addressed to this group; only while serving if it {@link #needsPrimary}. Invalid input gets a
+     * failure. Returns false, without a response, for a write that must wait for memory or for earlier writes.
+     */
+    boolean tryHandle(ClientRequest request, Caller caller);
+
+    /** As {@link #tryHandle}, but refuses a write that would have to wait. */
+    default void handle(ClientRequest request, Caller caller) {
+        if (!tryHandle(request, caller)) {
+            caller.sendFailure(
+                    request.id(),
+                    RequestException.newOverloaded("the group has a backlog of writes")
+                            .getFailure());
+        }
+    }
 
     default void handle(Request request, Caller caller) {
         handle(ClientRequest.fromMessage(request), caller);
@@ -91,8 +105,20 @@ public interface GroupService {
     /** Returns the heap that superseded versions and events use. */
     long getHistoryBytes();
 
+    /** Returns the part of it that a paged list or a backup in progress needs. */
+    long getListedHistoryBytes();
+
     /** Returns the revisions that the readers of this replica still need. */
     HistoryPins getHistoryPins();
     /** Estimates the heap of the keys, sessions, elections and client table, in constant time. */
     long getStateBytes();
+
+    /** Returns the heap that is freed once the queued entries are applied and the open snapshots are released. */
+    long getTransientBytes();
+
+    /** Returns how many records the entries have processed so far, which a replay of them would process again. */
+    long getProcessedRecordCount();
+
+    /** Returns a function that estimates the heap for each of a sequence of logged commands, if they were executed next. */
+    ToLongFunction<byte[]> createCostEstimator();
 }

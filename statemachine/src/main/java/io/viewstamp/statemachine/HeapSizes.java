@@ -3,15 +3,25 @@ package io.viewstamp.statemachine;
 /** Estimates the heap of replicated state. No execution depends on these figures, so a release may change them. */
 final class HeapSizes {
     /** With the primary's timer. */
-    static final int SESSION_BYTES = 320;
+    static final int SESSION_BYTES = 384;
 
-    /** A candidacy, a shard or a member of a shard set. */
-    static final int ELECTION_ENTRY_BYTES = 384;
+    // Each of the next figures includes the objects that a snapshot creates.
 
-    private static final int CLIENT_BYTES = 256;
+    /** Beyond the {@link ElectionBudget}: an election or a shard with its indexes, and with the timer of a release. */
+    private static final int ELECTION_BYTES = 160;
+
+    private static final int SHARD_SET_BYTES = 2304;
+
+    /** The heap per byte of the {@link ElectionBudget}. A member of a shard set takes the most. */
+    private static final int ELECTION_BUDGET_FACTOR = 4;
+
+    /** The objects of one comparison or operation of a transaction. */
+    static final int PARSED_OPERATION_BYTES = 128;
+
+    static final int CLIENT_BYTES = 320;
     private static final int ARRAY_HEADER_BYTES = 16;
     private static final int TREE_SLOT_BYTES = 16;
-    private static final int SESSION_INDEX_BYTES = 80;
+    private static final int SESSION_INDEX_BYTES = 128;
 
     /** Kept free for the indexes of the history, so that a full node can delete all its keys in one revision. */
     private static final int DELETION_BYTES = 32;
@@ -24,9 +34,17 @@ final class HeapSizes {
     static long estimateState(NamespaceState state) {
         return state.keys.getHeapBytes()
                 + (long) state.sessions.getSessions().size() * SESSION_BYTES
-                + state.elections.getStoredBytes() * 3 / 2
+                + estimateElections(
+                        state.elections.getStoredBytes(),
+                        state.elections.getElectionCount(),
+                        state.shardSets.getShardSetCount())
                 + (long) state.clients.getClientCount() * CLIENT_BYTES
                 + state.clients.getResultBytes();
+    }
+
+    /** @param budgetBytes as the {@link ElectionBudget} counts them */
+    static long estimateElections(long budgetBytes, long electionCount, long shardSetCount) {
+        return budgetBytes * ELECTION_BUDGET_FACTOR + electionCount * ELECTION_BYTES + shardSetCount * SHARD_SET_BYTES;
     }
 
     static int estimateRecord(byte[] record) {

@@ -79,7 +79,10 @@ final class History {
 
     Change getChange(int index) {
         long sequence = toSequence(index);
-        byte[] replaced = replacedRecords.get(sequence);
+        return createChange(sequence, replacedRecords.get(sequence));
+    }
+
+    private Change createChange(long sequence, byte[] replaced) {
         long successor = successors.get(sequence);
         byte[] result;
         if (successor <= RESULT_IS_TOMBSTONE) {
@@ -96,6 +99,11 @@ final class History {
     long getBytesFrom(int index) {
         return replacedRecords.getBytesFrom(toSequence(index))
                 + (long) CHANGE_OVERHEAD_BYTES * (getChangeCount() - index);
+    }
+
+    /** Returns the memory of the compacted changes that open snapshots still have. */
+    long getRetainedBytes() {
+        return replacedRecords.getRetainedBytes();
     }
 
     /** @param replaced is copied; a tombstone with revision 0 if the key was absent */
@@ -130,10 +138,10 @@ final class History {
                 - Integer.toUnsignedLong(Records.getKey(record).hashCode());
     }
 
-    /** Removes the last change, which the tree must still contain. */
+    /** Removes the last change, which the tree must still contain. A record that a snapshot shares is not copied. */
     Change removeLast() {
-        Change change = getChange(getChangeCount() - 1);
         long sequence = revisions.getEndIndex() - 1;
+        Change change = createChange(sequence, replacedRecords.getOriginal(sequence));
         revisions.removeFrom(sequence);
         replacedRecords.removeLast();
         successors.removeFrom(sequence);

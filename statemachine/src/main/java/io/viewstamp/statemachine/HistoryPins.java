@@ -38,6 +38,8 @@ public final class HistoryPins {
     /** The pins that only expire: by rounded expiry time, the oldest revision. */
     private final TreeMap<Long, Long> unownedPins = new TreeMap<>();
 
+    private final ActiveListings localListings = new ActiveListings();
+    private final ActiveListings memberListings = new ActiveListings();
     private long nextPinId;
 
     HistoryPins(ServiceContext context, NamespaceOptions options) {
@@ -53,6 +55,20 @@ public final class HistoryPins {
     /** Returns the same without the pins of other members, which would never expire if they were reported back. */
     public long getOldestLocalRevision() {
         return findOldestRevision(false);
+    }
+
+    /** Returns the oldest revision of a paged list that is reading from this replica, or {@link #NO_REVISION}. */
+    public long getOldestLocalListingRevision() {
+        return localListings.getOldestRevision(getNowMillis());
+    }
+
+    /** Adds what another member has reported as its {@link #getOldestLocalListingRevision}. */
+    public void addMemberListing(long revision) {
+        memberListings.addListing(revision, getNowMillis());
+    }
+
+    long getOldestListingRevision() {
+        return Math.min(getOldestLocalListingRevision(), memberListings.getOldestRevision(getNowMillis()));
     }
 
     private long findOldestRevision(boolean includesMembers) {
@@ -104,6 +120,10 @@ public final class HistoryPins {
             ByteString lastKey = page.getKeyValues(page.getKeyValuesCount() - 1).getKey();
             ByteString bound = request.getDescending() ? lastKey : lastKey.concat(ZERO_BYTE);
             addPin(new NextPage(revision, bound.hashCode()), revision);
+            // Many readers want only a first page.
+            if (request.getRevision() != 0) {
+                localListings.addListing(revision, getNowMillis());
+            }
         }
     }
 

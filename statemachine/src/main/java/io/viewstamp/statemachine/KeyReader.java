@@ -25,7 +25,7 @@ final class KeyReader {
 
     void close() {
         if (frozen != null) {
-            keys.releaseSnapshot();
+            keys.releaseSnapshot(frozen.tree());
         }
     }
 

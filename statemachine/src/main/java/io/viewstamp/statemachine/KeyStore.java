@@ -29,6 +29,8 @@ final class KeyStore {
     /** The ephemeral keys by session id; derived from the records. */
     private final Long2ObjectOpenHashMap<TreeSet<ByteString>> sessionKeys = new Long2ObjectOpenHashMap<>();
 
+    private final OpenSnapshots snapshots = new OpenSnapshots();
+
     private long revision;
     private long compactRevision;
     private long storedBytes;
@@ -38,20 +40,21 @@ final class KeyStore {
 
     private long heapBytes;
     private int pendingChangeCount;
-    private int openSnapshotCount;
-
-    /** An open snapshot may share the records up to this revision. */
-    private long snapshotRevision;
 
     /** Returns the current records, which stay unchanged until {@link #releaseSnapshot}. */
     KeyTree takeSnapshot() {
-        openSnapshotCount++;
-        snapshotRevision = revision;
-        return tree.takeSnapshot();
+        KeyTree snapshot = tree.takeSnapshot();
+        snapshots.addSnapshot(snapshot, revision);
+        return snapshot;
     }
 
-    void releaseSnapshot() {
-        openSnapshotCount--;
+    void releaseSnapshot(KeyTree snapshot) {
+        snapshots.removeSnapshot(snapshot);
+    }
+
+    /** Returns the heap that the release of all snapshots would free. */
+    long getRetainedBytes() {
+        return snapshots.getRetainedBytes(compactRevision) + history.getRetainedBytes();
     }
 
     long getRevision() {
@@ -108,9 +111,9 @@ final class KeyStore {
     /** Stores a new version of {@code key}, and may overwrite its current record, {@code previous}. */
     void put(byte[] key, byte @Nullable [] previous, ByteString value, long sessionId) {
         addPendingChange(previous == null ? Records.encodeAbsent(key) : previous, false);
-        if (previous != null
-                && Records.canOverwrite(previous, value, sessionId)
-                && (openSnapshotCount == 0 || Records.getModRevision(previous) > snapshotRevision)) {
+        if (previous != null && snapshots.isShared(previous)) {
+            snapshots.onRecordReplaced(previous);
+        } else if (previous != null && Records.canOverwrite(previous, value, sessionId)) {
             Records.overwrite(previous, value, revision + 1);
             return;
         }
@@ -123,13 +126,14 @@ final class KeyStore {
     /** Deletes the key of a current record. */
     void delete(byte[] record) {
         addPendingChange(record, true);
+        snapshots.onRecordDeleted(record, revision + 1);
         deletions.addDeletion(record, revision + 1, compactRevision);
         removeRecord(record);
     }
 
     private void addPendingChange(byte[] replaced, boolean isDeletion) {
         committedStoredBytes = getCommittedStoredBytes();
-        history.append(revision + 1, replaced, isDeletion, isDeletion && openSnapshotCount > 0);
+        history.append(revision + 1, replaced, isDeletion, isDeletion && snapshots.isShared(replaced));
         pendingChangeCount++;
     }
 
@@ -193,6 +197,9 @@ final class KeyStore {
             if (change.previous == null) {
                 removeRecord(change.record);
             } else {
+                if (Records.isTombstone(change.record)) {
+                    snapshots.onDeletionRolledBack(change.previous);
+                }
                 load(change.previous);
                 budget.chargeRecord(change.previous.length);
             }

@@ -85,6 +85,10 @@ final class LogWriter {
         return submission;
     }
 
+    long getLastOpNumber() {
+        return submissions.getLast().opNumber();
+    }
+
     void removeOldestSubmission() {
         submissions.remove();
     }

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A namespace: the replicated {@link NamespaceState} and, while this replica serves, a {@link Primary}. */
@@ -25,6 +27,7 @@ public final class NamespaceService implements GroupService {
     private final ApplyQueue applyQueue;
     private @Nullable LogEntry suspendedEntry;
     private int servingStopCount;
+    private long processedRecordCount;
 
     /** Null while not serving, and until the entries of earlier views are applied. */
     private @Nullable Primary primary;
@@ -60,7 +63,19 @@ public final class NamespaceService implements GroupService {
 
     public static NamespaceService restore(ServiceContext context, InputStream input, NamespaceOptions options)
             throws IOException {
-        return new NamespaceService(context, options, NamespaceSnapshot.readState(input));
+        return restore(context, input, options, _ -> true);
+    }
+
+    /** As above. {@code hasRoom} receives the growing heap estimate of the state, and causes an IOException by returning false. */
+    public static NamespaceService restore(
+            ServiceContext context, InputStream input, NamespaceOptions options, LongPredicate hasRoom)
+            throws IOException {
+        return new NamespaceService(context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasRoom)));
+    }
+
+    /** Calls {@code hasRoom} as {@link #restore} would, but builds no state. */
+    public static void measureSnapshot(InputStream input, LongPredicate hasRoom) throws IOException {
+        NamespaceSnapshot.measureState(input, new SnapshotMeter(hasRoom));
     }
 
     @Override
@@ -85,11 +100,13 @@ public final class NamespaceService implements GroupService {
         if (reads != null) {
             reads.beforeApplyStep();
         }
+        WorkBudget budget = options.createWorkBudget();
         if (primary == null) {
-            applyAsBackup(opNumber, command);
+            applyAsBackup(opNumber, command, budget);
         } else {
-            primary.apply(opNumber);
+            primary.apply(opNumber, budget);
         }
+        processedRecordCount += budget.getChargedCount();
         if (reads != null) {
             reads.afterApplyStep();
         }
@@ -101,14 +118,14 @@ public final class NamespaceService implements GroupService {
         return !state.isSuspended();
     }
 
-    private void applyAsBackup(long opNumber, byte[] command) {
+    private void applyAsBackup(long opNumber, byte[] command, WorkBudget budget) {
         KeyWrite write = suspendedEntry == null ? KeyWrite.tryDecode(command) : null;
         if (write != null) {
             state.applyKeyWrite(write);
             return;
         }
         LogEntry entry = suspendedEntry == null ? LogEntries.decode(command) : suspendedEntry;
-        state.apply(opNumber, entry, options.createWorkBudget());
+        state.apply(opNumber, entry, budget);
         suspendedEntry = state.isSuspended() ? entry : null;
     }
 
@@ -161,11 +178,11 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
-    public void handle(ClientRequest request, Caller caller) {
+    public boolean tryHandle(ClientRequest request, Caller caller) {
         try {
             RequestValidator.validate(request, caller);
             if (GroupService.needsPrimary(request) && request.getBodyCase() != Request.BodyCase.GET_SESSION) {
-                getPrimary().handle(request, caller);
+                return getPrimary().tryHandle(request, caller);
             } else {
                 if (reads == null) {
                     reads = new Reads(
@@ -181,6 +198,7 @@ public final class NamespaceService implements GroupService {
         } catch (RequestException exception) {
             caller.sendFailure(request.id(), exception.getFailure());
         }
+        return true;
     }
 
     @Override
@@ -221,6 +239,21 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public long getTransientBytes() {
+        return state.keys.getRetainedBytes() + applyQueue.getQueuedBytes();
+    }
+
+    @Override
+    public long getProcessedRecordCount() {
+        return processedRecordCount;
+    }
+
+    @Override
+    public ToLongFunction<byte[]> createCostEstimator() {
+        return new WriteAdmission(context, state, new WriteBacklog())::estimateLoggedCommand;
+    }
+
+    @Override
     public NamespaceInfo getInfo() {
         return state.getInfo();
     }
@@ -243,6 +276,14 @@ public final class NamespaceService implements GroupService {
     @Override
     public long getHistoryBytes() {
         return state.keys.history.getBytesFrom(0);
+    }
+
+    @Override
+    public long getListedHistoryBytes() {
+        long revision = pins.getOldestListingRevision();
+        return revision == HistoryPins.NO_REVISION || revision < state.keys.getCompactRevision()
+                ? 0
+                : state.keys.history.getBytesFrom(state.keys.history.findRevision(revision));
     }
 
     @Override

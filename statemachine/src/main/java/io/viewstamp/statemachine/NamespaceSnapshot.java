@@ -3,7 +3,8 @@ package io.viewstamp.statemachine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
 import io.viewstamp.collections.LongDeque;
 import io.viewstamp.collections.PackedDeque;
 import io.viewstamp.protocol.FeatureLevel;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot format: a magic number and a version, which is the feature level;
@@ -90,12 +92,42 @@ final class NamespaceSnapshot implements Snapshot {
     @Override
     public void release() {
         history.replacedRecords().release();
-        keys.releaseSnapshot();
+        keys.releaseSnapshot(tree);
+    }
+
+    static NamespaceState readState(InputStream input) throws IOException {
+        return readState(input, new SnapshotMeter(_ -> true));
     }
 
     /** Reads a snapshot; buffering may consume bytes of {@code input} beyond its end. */
-    static NamespaceState readState(InputStream input) throws IOException {
+    static NamespaceState readState(InputStream input, SnapshotMeter meter) throws IOException {
         CodedInputStream decoder = CodedInputStream.newInstance(input, BUFFER_BYTES);
+        int version = readVersion(decoder);
+        NamespaceState state = restoreHeader(readHeader(decoder, meter), version);
+        long revision = decoder.readInt64();
+        state.keys.setRevisions(revision, decoder.readInt64());
+        state.keys.loadSorted(readCurrentRecords(decoder, meter));
+        readHistory(decoder, state.keys, meter);
+        return state;
+    }
+
+    /** Passes the same sizes to {@code meter} as {@link #readState}, and keeps nothing. It does not validate the snapshot. */
+    static void measureState(InputStream input, SnapshotMeter meter) throws IOException {
+        CodedInputStream decoder = CodedInputStream.newInstance(input, BUFFER_BYTES);
+        decoder.skipRawBytes(2 * Integer.BYTES); // The magic number and the version.
+        readHeaderFields(decoder, meter, null);
+        decoder.readInt64();
+        decoder.readInt64();
+        for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
+            readCurrentRecord(decoder, meter);
+        }
+        for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
+            decoder.readInt64();
+            readReplacedRecord(decoder, meter);
+        }
+    }
+
+    private static int readVersion(CodedInputStream decoder) throws IOException {
         int magic = decoder.readFixed32();
         if (magic != MAGIC) {
             throw new IOException("magic=0x" + Integer.toHexString(magic) + " is not that of a namespace snapshot");
@@ -105,13 +137,34 @@ final class NamespaceSnapshot implements Snapshot {
             throw new IOException("snapshot version=" + version + " is unknown; this build reads up to version "
                     + FeatureLevel.CURRENT);
         }
-        SnapshotHeader header = decoder.readMessage(SnapshotHeader.parser(), ExtensionRegistryLite.getEmptyRegistry());
-        NamespaceState state = restoreHeader(header, version);
-        long revision = decoder.readInt64();
-        state.keys.setRevisions(revision, decoder.readInt64());
-        state.keys.loadSorted(readCurrentRecords(decoder));
-        readHistory(decoder, state.keys);
-        return state;
+        return version;
+    }
+
+    private static SnapshotHeader readHeader(CodedInputStream decoder, SnapshotMeter meter) throws IOException {
+        SnapshotHeader.Builder header = SnapshotHeader.newBuilder();
+        readHeaderFields(decoder, meter, header);
+        return header.build();
+    }
+
+    /** Measures each element of the header before it is added to {@code header}. */
+    private static void readHeaderFields(
+            CodedInputStream decoder, SnapshotMeter meter, SnapshotHeader.@Nullable Builder header) throws IOException {
+        int outerLimit = decoder.pushLimit(decoder.readRawVarint32());
+        for (int tag = decoder.readTag(); tag != 0; tag = decoder.readTag()) {
+            UnknownFieldSet.Builder builder = UnknownFieldSet.newBuilder();
+            if (!builder.mergeFieldFrom(tag, decoder)) {
+                throw new IOException("tag=" + tag + " ends no group of the snapshot's header");
+            }
+            UnknownFieldSet field = builder.build();
+            int fieldNumber = WireFormat.getTagFieldNumber(tag);
+            for (ByteString element : field.getField(fieldNumber).getLengthDelimitedList()) {
+                meter.addHeaderElement(fieldNumber, element);
+            }
+            if (header != null) {
+                header.mergeFrom(field.toByteString());
+            }
+        }
+        decoder.popLimit(outerLimit);
     }
 
     private static NamespaceState restoreHeader(SnapshotHeader header, int featureLevel) throws IOException {
@@ -137,10 +190,10 @@ final class NamespaceSnapshot implements Snapshot {
         return state;
     }
 
-    private static List<byte[]> readCurrentRecords(CodedInputStream decoder) throws IOException {
+    private static List<byte[]> readCurrentRecords(CodedInputStream decoder, SnapshotMeter meter) throws IOException {
         List<byte[]> records = new ArrayList<>();
         for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
-            byte[] record = readRecord(decoder);
+            byte[] record = readCurrentRecord(decoder, meter);
             if (!records.isEmpty() && Records.compareKeys(records.getLast(), record) >= 0) {
                 throw new IOException("the snapshot's record at index=" + records.size() + " is out of key order");
             }
@@ -150,7 +203,7 @@ final class NamespaceSnapshot implements Snapshot {
     }
 
     /** Reverses the changes in a packed stack, whose chunks pass to the history one by one. */
-    private static void readHistory(CodedInputStream decoder, KeyStore keys) throws IOException {
+    private static void readHistory(CodedInputStream decoder, KeyStore keys, SnapshotMeter meter) throws IOException {
         // By key, the revision of a put that is still to be read, and whose result a later change has replaced.
         Map<ByteString, Long> expectedPuts = new HashMap<>();
         LongDeque revisions = new LongDeque(0);
@@ -163,7 +216,7 @@ final class NamespaceSnapshot implements Snapshot {
                 throw new IOException("the change at revision=" + revision + " precedes revision " + laterRevision);
             }
             laterRevision = revision;
-            byte[] replaced = readRecord(decoder);
+            byte[] replaced = readReplacedRecord(decoder, meter);
             byte[] key = Records.copyKey(replaced);
             Long resultRevision = expectedPuts.remove(Records.getKey(replaced));
             byte[] current = resultRevision == null ? keys.tree.get(key) : null;
@@ -185,6 +238,18 @@ final class NamespaceSnapshot implements Snapshot {
             keys.history.append(revisions.get(index), replacedRecords.get(index), deletions.get(index));
             replacedRecords.removeLast();
         }
+    }
+
+    private static byte[] readCurrentRecord(CodedInputStream decoder, SnapshotMeter meter) throws IOException {
+        byte[] record = readRecord(decoder);
+        meter.addBytes(HeapSizes.estimateRecord(record));
+        return record;
+    }
+
+    private static byte[] readReplacedRecord(CodedInputStream decoder, SnapshotMeter meter) throws IOException {
+        byte[] record = readRecord(decoder);
+        meter.addBytes((long) record.length + History.CHANGE_OVERHEAD_BYTES);
+        return record;
     }
 
     private static byte[] readRecord(CodedInputStream decoder) throws IOException {

@@ -34,10 +34,12 @@ final class Primary {
     private final NamespaceState state;
     private final ApplyQueue applyQueue;
     private final LogWriter log;
+    private final WriteBacklog backlog = new WriteBacklog();
     private final WriteAdmission admission;
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
     private final Compactor compactor;
+    private final ResultEvictor resultEvictor;
     private final LoggedTimerQueue timerQueue;
     private final FeatureUpgrade upgrade;
     private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
@@ -49,6 +51,7 @@ final class Primary {
     private int sealAndEvictionCount;
 
     private long lastProbeMillis;
+    private boolean isCompactorTickDue;
     private boolean isStopped;
 
     Primary(
@@ -65,8 +68,9 @@ final class Primary {
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
         this.sessionTimers = new SessionTimers(state, context, clock, log);
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
+        this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
-        this.admission = new WriteAdmission(context, state);
+        this.admission = new WriteAdmission(context, state, backlog);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.lastProbeMillis = clock.getMillis();
     }
@@ -75,13 +79,13 @@ final class Primary {
         return upgrade.getLoggedLevel();
     }
 
-    /** Handles a valid write or renewal. */
-    void handle(ClientRequest request, Caller caller) {
+    /** Handles a valid write or renewal. Returns false if it is a write that must wait. */
+    boolean tryHandle(ClientRequest request, Caller caller) {
         if (request.getBodyCase() == Request.BodyCase.WRITE) {
-            submitWrite(request, caller);
-        } else {
-            renewSessions(request.toMessage(), caller);
+            return trySubmitWrite(request, caller);
         }
+        renewSessions(request.toMessage(), caller);
+        return true;
     }
 
     private void renewSessions(Request request, Caller caller) {
@@ -94,11 +98,16 @@ final class Primary {
         context.confirmPrimary(confirmationAction);
     }
 
-    private void submitWrite(ClientRequest decoded, Caller caller) {
+    private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported();
-        if (decoded instanceof ClientRequest.Put put && admission.hasRoomForNewKey(put.write())) {
+        if (decoded instanceof ClientRequest.Put put && admission.hasRoomForKey(put.write())) {
+            WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
+            if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode())) {
+                return false;
+            }
             checkSubmitted(log.submit(put, caller));
-            return;
+            backlog.addWrite(log.getLastOpNumber(), cost);
+            return true;
         }
         Request request = decoded.toMessage();
         FeatureUpgrade.checkRequest(request, upgrade.getLoggedLevel(), context);
@@ -113,9 +122,18 @@ final class Primary {
                     .setMaxCachedResultBytes(options.maxCachedResultBytes())
                     .setMaxResponseBytes(options.maxResponseBytes()));
         }
-        admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
+        WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
+        if (!tryChargeWrite(cost, WriteAdmission.isEssential(entry.getWrite().getCommand()) || caller.isNode())) {
+            return false;
+        }
         checkSubmitted(log.submit(entry.build(), decoded, caller));
+        backlog.addWrite(log.getLastOpNumber(), cost);
         countRevocation(command, 1);
+        return true;
+    }
+
+    private boolean tryChargeWrite(WriteCost cost, boolean isEssential) {
+        return backlog.hasRoom(cost) && context.tryChargeWrite(cost.getBytes(), isEssential);
     }
 
     private void countRevocation(Command command, int increment) {
@@ -194,18 +212,20 @@ final class Primary {
     }
 
     /** Applies one step of the oldest submitted entry, whose parsed form is still at hand. */
-    void apply(long opNumber) {
+    void apply(long opNumber, WorkBudget budget) {
         LogWriter.Submission submission = log.getSubmission(opNumber);
         if (submission.keyWrite() != null) {
+            backlog.onApplied(opNumber);
             applyKeyWrite(submission, submission.keyWrite());
             return;
         }
         LogEntry entry = submission.entry();
-        Response result = state.apply(opNumber, entry, options.createWorkBudget());
+        Response result = state.apply(opNumber, entry, budget);
         if (state.isSuspended()) {
             return;
         }
         log.removeOldestSubmission();
+        backlog.onApplied(opNumber);
         countRevocation(entry.getWrite().getCommand(), -1);
         if (entry.hasEndHoldId()) {
             endingHoldIds.remove(entry.getEndHoldId());
@@ -222,6 +242,15 @@ final class Primary {
         }
         if (entry.hasExpireSessions()) {
             context.runAtIterationEnd(this::continueExpiry);
+        }
+        tickCompactorIfDue();
+    }
+
+    /** Under a steady load of long entries, no tick falls between two of them. */
+    private void tickCompactorIfDue() {
+        if (isCompactorTickDue && state.isActive() && !state.isSuspended()) {
+            isCompactorTickDue = false;
+            compactor.tick(context.getHistoryLimits(), state.hasFeatureLevel(2));
         }
     }
 
@@ -247,13 +276,13 @@ final class Primary {
             return;
         }
         upgrade.raiseLevelIfSupported();
-        if (!state.isSuspended()) {
-            compactor.tick(context.getHistoryLimits(), state.hasFeatureLevel(2));
-        }
+        isCompactorTickDue = true;
+        tickCompactorIfDue();
         sessionTimers.markLateSessions();
         sessionTimers.logClockIfDue();
         endElapsedHolds();
         timerQueue.tick();
+        resultEvictor.tick();
         // Probes bound the part of an outage that counts against sessions.
         long nowMillis = clock.getMillis();
         long intervalMillis = sessionTimers.getShortestTtlMillis() / 4;

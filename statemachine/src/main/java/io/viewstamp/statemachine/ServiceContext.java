@@ -58,7 +58,21 @@ public interface ServiceContext {
         return null;
     }
 
-    /** The same for one more stream on this node. */
+    /** The same for the heap that a single write needs while it executes, which its later compaction may free again. */
+    default @Nullable String findExecutionShortage(long costBytes) {
+        return null;
+    }
+
+    /**
+     * Charges a client's write to the windows of the members. Returns false, and charges nothing, if it must wait.
+     *
+     * @param isEssential true for deletions, sessions and elections
+     */
+    default boolean tryChargeWrite(long costBytes, boolean isEssential) {
+        return true;
+    }
+
+    /** As {@link #findMemberShortage}, for one more stream on this node. */
     default @Nullable String findStreamShortage() {
         return null;
     }

@@ -4,10 +4,16 @@ package io.viewstamp.statemachine;
 final class WorkBudget {
     private static final int BYTES_PER_RECORD = 1024;
 
+    private final int initialCount;
     private int remainingCount;
 
     WorkBudget(int recordCount) {
+        initialCount = recordCount;
         remainingCount = recordCount;
+    }
+
+    int getChargedCount() {
+        return initialCount - remainingCount;
     }
 
     boolean isExhausted() {

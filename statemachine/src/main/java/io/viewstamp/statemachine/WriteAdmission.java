@@ -4,6 +4,8 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CompactRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -11,6 +13,7 @@ import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.codec.LogEntries;
 import io.viewstamp.statemachine.format.LogEntry;
 import java.util.List;
 import java.util.function.Predicate;
@@ -33,25 +36,31 @@ final class WriteAdmission {
 
     private final ServiceContext context;
     private final NamespaceState state;
+    private final WriteBacklog backlog;
     private Failure lastRefusal = createRefusal("a member had exhausted its budget of memory_bytes or disk_bytes");
 
-    WriteAdmission(ServiceContext context, NamespaceState state) {
+    WriteAdmission(ServiceContext context, NamespaceState state, WriteBacklog backlog) {
         this.context = context;
         this.state = state;
+        this.backlog = backlog;
     }
 
     /**
-     * Turns {@code entry} into a refusal unless its write fits.
+     * Turns {@code entry} into a refusal unless its write fits, and returns the cost of the resulting entry.
      *
      * @throws RequestException for a refused write that has no request number
      */
-    void admitWrite(LogEntry.Builder entry, Caller caller, int featureLevel) {
+    WriteCost admitWrite(LogEntry.Builder entry, Caller caller, int featureLevel) {
         Write write = entry.getWrite();
         Command command = write.getCommand();
+        WriteCost cost = estimateCost(command);
         // Deleting a namespace needs writes to the catalog.
         String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
         if (shortage == null) {
-            return;
+            shortage = context.findExecutionShortage(cost.getBytes());
+        }
+        if (shortage == null) {
+            return cost;
         }
         lastRefusal = createRefusal(shortage);
         if (write.getClientId() == 0 || command.hasImportKeys()) {
@@ -61,13 +70,56 @@ final class WriteAdmission {
         if (featureLevel >= 2) {
             entry.setRefusal(lastRefusal);
         }
+        return WriteCost.estimateCommand(FAILING_COMMAND, 0, state, backlog);
     }
 
-    /** Returns true if {@code write} fits even without replacing a record, so that it needs no {@link #admitWrite}. */
-    boolean hasRoomForNewKey(KeyWrite write) {
+    /** Returns the cost of an entry that another member has logged, and adds the entry to the backlog. */
+    long estimateLoggedCommand(byte[] entry) {
+        if (entry.length == 0) {
+            return 0;
+        }
+        KeyWrite write = KeyWrite.tryDecode(entry);
+        WriteCost cost =
+                write == null ? estimateCost(decodeCommand(entry)) : WriteCost.estimateKeyWrite(write, state, backlog);
+        backlog.addWrite(0, cost);
+        return cost.getBytes();
+    }
+
+    /** An entry of the replication protocol has no command, and a malformed one fails the replica only once it commits. */
+    private static Command decodeCommand(byte[] entry) {
+        try {
+            return LogEntries.decode(entry).getWrite().getCommand();
+        } catch (IllegalStateException e) {
+            return Command.getDefaultInstance();
+        }
+    }
+
+    private WriteCost estimateCost(Command command) {
+        return WriteCost.estimateCommand(command, estimateGrowth(command, false), state, backlog);
+    }
+
+    /** Returns true for a deletion, and for a command of a session, an election or a lock. */
+    static boolean isEssential(Command command) {
+        return switch (command.getBodyCase()) {
+            case PUT -> command.getPut().getSessionId() != 0;
+            case TXN ->
+                !containsOperation(
+                        command.getTxn(),
+                        operation -> operation.hasPut() && operation.getPut().getSessionId() == 0);
+            case IMPORT_KEYS -> false;
+            default -> true;
+        };
+    }
+
+    /** Returns true if {@code write} certainly fits, so that it needs no {@link #admitWrite}. */
+    boolean hasRoomForKey(KeyWrite write) {
         int bytes = HeapSizes.estimateRecord(
                 Records.HEADER_BYTES + write.key().length + write.value().size(), write.sessionId() != 0);
-        return context.findMemberShortage(bytes + (write.isConditional() ? 1L : 0L), false) == null;
+        if (context.findMemberShortage(bytes + (write.isConditional() ? 1L : 0L), false) == null) {
+            return true;
+        }
+        byte[] replaced = state.keys.tree.get(write.key());
+        return !write.isConditional() && replaced != null && bytes <= HeapSizes.estimateRecord(replaced);
     }
 
     private static Failure createRefusal(String shortage) {
@@ -129,30 +181,42 @@ final class WriteAdmission {
             case TXN -> estimateGrowth(command.getTxn(), subtractReplaced);
             case IMPORT_KEYS, PROCLAIM -> command.getSerializedSize();
             case OPEN_SESSION -> HeapSizes.SESSION_BYTES;
-            case CAMPAIGN -> estimateElectionEntries(command, 1);
-            case JOIN_SHARD_SET ->
-                estimateElectionEntries(
-                        command,
-                        1
-                                + countAddedShards(
-                                        command.getJoinShardSet().getShardSet(),
-                                        command.getJoinShardSet().getShardCount()));
-            case MANAGE_SHARD_SET ->
-                countAddedShards(
-                                command.getManageShardSet().getShardSet(),
-                                command.getManageShardSet().getResize())
-                        * HeapSizes.ELECTION_ENTRY_BYTES;
+            case CAMPAIGN ->
+                HeapSizes.estimateElections(
+                        ElectionBudget.getEntryBytes(
+                                command.getCampaign().getElection(),
+                                command.getCampaign().getValue()),
+                        1,
+                        0);
+            case JOIN_SHARD_SET -> estimateGrowth(command.getJoinShardSet());
+            case MANAGE_SHARD_SET -> estimateGrowth(command.getManageShardSet());
             default -> 0;
         };
     }
 
-    private long countAddedShards(String name, int shardCount) {
-        ShardSet existing = state.shardSets.findShardSet(name);
-        return Math.max(0, shardCount - (existing == null ? 0 : existing.getShardCount()));
+    /** Every shard may come to hold the value of the joining member. */
+    private long estimateGrowth(JoinShardSetRequest join) {
+        ShardSet existing = state.shardSets.findShardSet(join.getShardSet());
+        int existingCount = existing == null ? 0 : existing.elections.size();
+        int shardCount = Math.max(existingCount, join.getShardCount());
+        long entryBytes = ElectionBudget.getEntryBytes(join.getShardSet(), join.getValue());
+        long shardBytes = existing == null
+                ? shardCount * entryBytes
+                : existing.computeAddedBytes(shardCount, join.getValue().size());
+        return HeapSizes.estimateElections(
+                shardBytes + entryBytes + ElectionBudget.getEntryBytes(join.getInstanceId(), join.getValue()),
+                shardCount - existingCount,
+                existing == null ? 1 : 0);
     }
 
-    private static long estimateElectionEntries(Command command, long entryCount) {
-        return entryCount * HeapSizes.ELECTION_ENTRY_BYTES + command.getSerializedSize();
+    private long estimateGrowth(ManageShardSetRequest request) {
+        ShardSet existing = state.shardSets.findShardSet(request.getShardSet());
+        return existing == null || request.getResize() <= existing.elections.size()
+                ? 0
+                : HeapSizes.estimateElections(
+                        existing.computeAddedBytes(request.getResize(), 0),
+                        request.getResize() - existing.elections.size(),
+                        0);
     }
 
     private long estimateGrowth(TxnRequest txn, boolean subtractReplaced) {

@@ -10,6 +10,9 @@ public record DiskSpace(long totalBytes, long freeBytes) {
     /** Covers the WAL's retained and spare segments. */
     private static final long MIN_FREE_BYTES = 128L << 20;
 
+    /** The WAL keeps three times its live records, and as many spare segments, and a restart copies the records. */
+    private static final int LOG_AMPLIFICATION = 8;
+
     /** Blocks. A file system that reports no size counts as unlimited. */
     public static DiskSpace measureDirectory(Path directory) {
         File file = directory.toFile();
@@ -23,6 +26,11 @@ public record DiskSpace(long totalBytes, long freeBytes) {
 
     /** Keeps space for a second copy of {@code dataBytes}, which checkpoints and a restart write before they delete. */
     long getLimitBytes(long dataBytes) {
-        return Math.max(0, totalBytes - Math.min(MIN_FREE_BYTES, totalBytes / 8) - dataBytes);
+        return Math.max(0, totalBytes - Math.min(MIN_FREE_BYTES, totalBytes / 4) - dataBytes);
+    }
+
+    /** Returns how much live log fits beside the next checkpoint, which has {@code checkpointBytes}. */
+    long getLogLimitBytes(long checkpointBytes) {
+        return Math.max(MIN_FREE_BYTES, freeBytes - checkpointBytes) / LOG_AMPLIFICATION;
     }
 }

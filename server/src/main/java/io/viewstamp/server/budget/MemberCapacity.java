@@ -13,16 +13,23 @@ public final class MemberCapacity {
             .setGroupHistoryBytes(Long.MAX_VALUE)
             .build();
 
-    /** A running node renews a used window sooner. A paused one must not delay writes until it counts as failed. */
-    private static final long WINDOW_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    /** A node under pressure reports sooner. A paused one must not delay writes until it counts as failed. */
+    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** Small writes may add this much to each window, so that a bulk load does not starve them. */
+    private static final long ALLOWANCE_BYTES = 80 * 1024;
+
+    private final boolean isLocal;
+    private final WriteWindow window = new WriteWindow();
+    private final WriteWindow allowance = new WriteWindow();
     private volatile CapacityReport report = UNLIMITED;
     private volatile boolean reachable = true;
-    private long appendedBytes;
-    private boolean windowClosed;
-    private long closedSinceNanos;
+    private boolean isReportUsed;
+    private long firstUseNanos;
 
-    MemberCapacity() {}
+    MemberCapacity(boolean isLocal) {
+        this.isLocal = isLocal;
+    }
 
     public CapacityReport getReport() {
         return reachable ? report : UNLIMITED;
@@ -39,24 +46,36 @@ public final class MemberCapacity {
 
     synchronized void setReport(CapacityReport newReport) {
         report = newReport;
-        appendedBytes = 0;
-        windowClosed = false;
+        isReportUsed = false;
     }
 
     public void setReachable(boolean reachable) {
         this.reachable = reachable;
     }
 
-    /** Counts {@code bytes} against the window, and returns false if further writes should wait. */
-    public synchronized boolean consumeWindow(long bytes, long nowNanos) {
-        appendedBytes += bytes;
-        if (appendedBytes < getReport().getWindowBytes()) {
-            return true;
+    /** Returns false if a write should wait. One that may pass can exceed the window, which then stays closed longer. */
+    public synchronized boolean isWindowOpen(boolean isSmallWrite, long nowNanos) {
+        if (!isReportUsed) {
+            isReportUsed = true;
+            firstUseNanos = nowNanos;
         }
-        if (!windowClosed) {
-            windowClosed = true;
-            closedSinceNanos = nowNanos;
+        CapacityReport current = getReport();
+        MemoryPressure.Level level = current.getPressure().getLevel();
+        boolean isOverdue = nowNanos - firstUseNanos >= REPORT_TIMEOUT_NANOS;
+        // A backup drops the entries that it has no memory for, but the primary's own node cannot.
+        window.refill(isLocal && isOverdue ? 0 : current.getWindowBytes(), nowNanos);
+        allowance.refill(ALLOWANCE_BYTES, nowNanos);
+        return window.isOpen()
+                || (isOverdue && !isLocal && level != MemoryPressure.Level.NORMAL)
+                || (isSmallWrite && level != MemoryPressure.Level.EXHAUSTED && allowance.isOpen());
+    }
+
+    /** Follows a call of {@link #isWindowOpen} that returned true. */
+    public synchronized void chargeWrite(long bytes, boolean isSmallWrite) {
+        if (window.isOpen()) {
+            window.charge(bytes);
+        } else if (isSmallWrite && allowance.isOpen()) {
+            allowance.charge(bytes);
         }
-        return nowNanos - closedSinceNanos >= WINDOW_TIMEOUT_NANOS;
     }
 }

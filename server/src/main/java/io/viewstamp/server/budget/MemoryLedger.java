@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +21,24 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryLedger {
     public static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The resource for which writes wait: all accounted memory. */
+    public static final String HEAP = "heap_bytes";
+
     private static final String MEMORY = "memory_bytes";
     private static final String DISK = "disk_bytes";
     private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Placement leaves this fraction of the memory limit free, so that a repair does not end a node's writes. */
     private static final int PLACEMENT_MARGIN_DIVISOR = 20;
+
+    /** The heap of an empty replica, with its entries in the gossip and the catalog. */
+    private static final int REPLICA_BYTES = 48 * 1024;
+
+    /** The primaries that are assumed to admit a write of the maximum cost at the same moment. */
+    private static final int MAX_CONCURRENT_LARGE_WRITE_COUNT = 4;
+
+    /** Transfers lose their logs when the window has been closed for this long, as they would stall every group. */
+    private static final long MAX_PINNED_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private record Reservation(long bytes, long expiryNanos) {}
 
@@ -48,9 +61,14 @@ public final class MemoryLedger {
     private final Map<String, MemberCapacity> members = new ConcurrentHashMap<>();
 
     private volatile DiskSpace disk = DiskSpace.UNLIMITED;
+    private volatile long storageQueueBytes;
     private volatile MemoryPlan plan;
     private volatile LogLimits logLimits = LogLimits.UNLIMITED;
     private CapacityReport report;
+    private long windowOpenNanos;
+
+    /** The entries that the local backups have accepted since the last update. */
+    private final AtomicLong receivedBytes = new AtomicLong();
 
     // The report at the last change of the version, and the bytes executed since.
     private CapacityReport announcedReport;
@@ -62,7 +80,7 @@ public final class MemoryLedger {
         this.budget = budget;
         peerQueues = new ResourceBudget(
                 "peer_queue_bytes", nodeName, Math.ceilDiv(budget.getLimits().bufferBytes(), 4));
-        plan = new MemoryPlan(budget.getLimits().heapBytes(), ReplicaUsage.NONE);
+        plan = new MemoryPlan(budget.getLimits().heapBytes(), ReplicaUsage.NONE, Long.MAX_VALUE);
         report = createReport();
         announcedReport = report;
     }
@@ -78,7 +96,7 @@ public final class MemoryLedger {
 
     /** Returns the capacity of any node, including this one. */
     public MemberCapacity getMember(String node) {
-        return members.computeIfAbsent(node, _ -> new MemberCapacity());
+        return members.computeIfAbsent(node, _ -> new MemberCapacity(node.equals(nodeName)));
     }
 
     /** Returns the heap for messages that wait for a connection to another node. */
@@ -90,12 +108,38 @@ public final class MemoryLedger {
         disk = space;
     }
 
+    /** Sets the size of the writes that wait for the WAL. */
+    public void setStorageQueueBytes(long bytes) {
+        storageQueueBytes = bytes;
+    }
+
     public LogLimits getLogLimits() {
         return logLimits;
     }
 
-    public boolean isExhausted() {
-        return plan.isExhausted();
+    /** Returns true if little memory or log space is left, so that the window is small or closed. */
+    public boolean isThrottling() {
+        return plan.getPressureLevel() != MemoryPressure.Level.NORMAL;
+    }
+
+    /** Returns true unless the entries since the last update, and {@code addedBytes} of heap, may exhaust the node. */
+    public boolean canReceiveEntries(long addedBytes) {
+        return receivedBytes.get() + addedBytes / MemoryPlan.COPY_COUNT < plan.getReceivableBytes();
+    }
+
+    /** Returns true unless they may bring the state to the most that the node can load. */
+    public boolean canEnlargeState(long addedBytes) {
+        return receivedBytes.get() + addedBytes < plan.getFreeCatchUpBytes();
+    }
+
+    public void onEntriesReceived(long bytes) {
+        receivedBytes.addAndGet(bytes);
+    }
+
+    /** Returns true while the node's own work in progress will free memory, with no further entry. */
+    public boolean isFreeingMemory() {
+        MemoryPlan current = plan;
+        return current.usage().transientBytes() > current.heapBytes() / 100;
     }
 
     /** Returns the refusal of a further stream, or null if there is memory for it. */
@@ -128,15 +172,19 @@ public final class MemoryLedger {
         return tryReserve(groupId, bytes, getFreeReplicaBytes(), nowNanos);
     }
 
-    /** The same for a checkpoint that replaces a replica's state, which may use the reserve. */
-    public synchronized boolean tryReserveCheckpoint(long groupId, long bytes, long nowNanos) {
-        return tryReserve(groupId, bytes, plan.getFreeStateBytes(), nowNanos);
+    /** The same for a checkpoint that replaces a replica's state, which may use the reserve but must leave {@code keptBytes} free. */
+    public synchronized boolean tryReserveCheckpoint(long groupId, long bytes, long keptBytes, long nowNanos) {
+        return tryReserve(groupId, bytes, plan.getFreeStateBytes() - keptBytes, nowNanos);
+    }
+
+    public synchronized void releaseReservation(long groupId) {
+        reservations.remove(groupId);
     }
 
     /** Returns true if a second copy of a state fits, for as long as it takes to replace the first. */
     public boolean canDuplicate(long bytes) {
         MemoryPlan current = plan;
-        return current.usage().getTotalBytes() + bytes <= current.getLimitBytes();
+        return bytes <= current.getSpareBytes() / 2;
     }
 
     /**
@@ -178,8 +226,21 @@ public final class MemoryLedger {
     /** Called at {@link #UPDATE_INTERVAL_NANOS}. */
     public synchronized void update(long nowNanos) {
         reservations.values().removeIf(reservation -> nowNanos - reservation.expiryNanos() >= 0);
-        plan = new MemoryPlan(budget.getLimits().heapBytes(), sumUsage());
-        logLimits = computeLogLimits();
+        long largestSnapshotBytes = accounts.values().stream()
+                .mapToLong(account -> account.usage.getSnapshotBytes())
+                .max()
+                .orElse(0);
+        ReplicaUsage usage = sumUsage();
+        long correctionBytes = budget.updateCorrection(usage.getTotalBytes(), nowNanos);
+        plan = new MemoryPlan(
+                budget.getLimits().heapBytes(),
+                usage.add(new ReplicaUsage(correctionBytes, 0, 0, 0)),
+                disk.getLogLimitBytes(largestSnapshotBytes));
+        receivedBytes.set(0);
+        if (report.getWindowBytes() > 0) {
+            windowOpenNanos = nowNanos;
+        }
+        logLimits = computeLogLimits(nowNanos - windowOpenNanos >= MAX_PINNED_STALL_NANOS);
         report = createReport();
         getMember(nodeName).setReport(report);
         budget.applyPlan(plan);
@@ -188,6 +249,9 @@ public final class MemoryLedger {
             executedBytes += account.executedBytes.getAndSet(0);
         }
         if (executedBytes > announcedReport.getWindowBytes() / 4
+                || isThrottling()
+                || report.getPressure().getLevel()
+                        != announcedReport.getPressure().getLevel()
                 || differsTwofold(getFreeBytes(report), getFreeBytes(announcedReport))
                 || differsTwofold(report.getWindowBytes(), announcedReport.getWindowBytes())
                 || differsTwofold(report.getGroupHistoryBytes(), announcedReport.getGroupHistoryBytes())) {
@@ -206,7 +270,8 @@ public final class MemoryLedger {
     }
 
     private ReplicaUsage sumUsage() {
-        long otherBytes = budget.getConnections().getUsed() * NodeBudget.CONNECTION_BYTES;
+        long otherBytes = budget.getConnections().getUsed() * NodeBudget.CONNECTION_BYTES
+                + (long) accounts.size() * REPLICA_BYTES;
         for (Map.Entry<Long, Reservation> entry : reservations.entrySet()) {
             ReplicaAccount account = accounts.get(entry.getKey());
             otherBytes +=
@@ -215,7 +280,8 @@ public final class MemoryLedger {
         for (long copyBytes : copyBytesById.values()) {
             otherBytes += copyBytes;
         }
-        ReplicaUsage sum = new ReplicaUsage(otherBytes, 0, 0);
+        ReplicaUsage sum = new ReplicaUsage(
+                otherBytes, 0, 0, storageQueueBytes + peerQueues.getUsed() + budget.getBorrowedBufferBytes());
         for (ReplicaAccount account : accounts.values()) {
             sum = sum.add(account.usage);
         }
@@ -223,7 +289,7 @@ public final class MemoryLedger {
     }
 
     /** Checkpoints begin at half the limit, since the logs grow while they are written, and with the largest logs. */
-    private LogLimits computeLogLimits() {
+    private LogLimits computeLogLimits(boolean isStalled) {
         long startBytes = plan.getLogLimitBytes() / 2;
         if (plan.usage().logBytes() <= startBytes) {
             return LogLimits.UNLIMITED;
@@ -234,13 +300,12 @@ public final class MemoryLedger {
         }
         // The mean keeps one log that cannot be freed from exempting all others.
         long thresholdBytes = Math.min(largestBytes / 2, plan.usage().logBytes() / accounts.size());
-        // A transfer's pin ends while writes are only delayed, or it would cause their refusal.
-        return new LogLimits(
-                Math.max(1, thresholdBytes), plan.getSpareBytes() == 0 ? 0 : 1 + startBytes / 2 / accounts.size());
+
+        return new LogLimits(Math.max(1, thresholdBytes), isStalled ? 0 : 1 + startBytes / 2 / accounts.size());
     }
 
     private long getDiskLimitBytes() {
-        return disk.getLimitBytes(plan.usage().getTotalBytes());
+        return disk.getLimitBytes(plan.usage().getSnapshotBytes() + plan.usage().logBytes());
     }
 
     private CapacityReport createReport() {
@@ -252,11 +317,17 @@ public final class MemoryLedger {
         }
         long freeBytes = capacity.getLimitBytes() - capacity.getUsedBytes();
         // Only memory limits the reserve: a full disk stops the node's acknowledgements, but not its process.
-        long reserveBytes = plan.getLimitBytes() + plan.getReserveBytes() - plan.getUsedBytes() - freeBytes;
+        long reserveBytes = plan.getFreeStateBytes() - freeBytes;
         Set<String> primaries = new HashSet<>();
         accounts.values().forEach(account -> primaries.add(account.primary));
         primaries.remove("");
+        int writerCount = Math.clamp(primaries.size(), 1, MAX_CONCURRENT_LARGE_WRITE_COUNT);
         return capacity.setReserveBytes(reserveBytes)
+                .setPressure(MemoryPressure.newBuilder()
+                        .setLevel(plan.getPressureLevel())
+                        .setAvailableWriteBytes(plan.getSpareBytes() / writerCount)
+                        .setMaxWriteBytes(plan.getSettledSpareBytes() / writerCount)
+                        .setRefusesEntries(accounts.values().stream().anyMatch(account -> account.refusesEntries)))
                 .setWindowBytes(plan.getWindowBytes(freeBytes) / Math.max(1, primaries.size()))
                 .setGroupHistoryBytes(computeGroupHistoryBytes())
                 .build();
@@ -282,6 +353,7 @@ public final class MemoryLedger {
         resources.add(describeResource(DISK, disk.getUsedBytes(), getDiskLimitBytes()));
         resources.add(describeResource("history_bytes", plan.usage().historyBytes(), plan.getHistoryLimitBytes()));
         resources.add(describeResource("log_bytes", plan.usage().logBytes(), plan.getLogLimitBytes()));
+        resources.add(describeResource(HEAP, plan.usage().getTotalBytes(), plan.getThrottleBytes()));
         for (ResourceBudget shared :
                 List.of(budget.getBuffers(), budget.getSendBuffers(), peerQueues, budget.getConnections())) {
             resources.add(describeResource(shared.getResource(), shared.getUsed(), shared.getLimit()));

@@ -3,85 +3,151 @@ package io.viewstamp.server.budget;
 /**
  * Divides a node's heap, given the {@code usage} of all its replicas. State has priority, and history and logs share
  * what it leaves. See journal/budgets.md.
+ *
+ * @param diskLogBytes the most log, and the most history, that the disk has room for
  */
-record MemoryPlan(long heapBytes, ReplicaUsage usage) {
-    /** Writes that add keys are refused at this much state. */
-    private static final int STATE_PERCENT = 75;
+record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
+    /** The minimum in the node's JVM options. */
+    private static final long YOUNG_GENERATION_BYTES = 48L << 20;
 
-    /** Sessions, elections, watches and members that catch up may add this much. */
+    private static final int ESTIMATION_ERROR_PERCENT = 5;
+
+    // The bounds of the slack, which is for the garbage collector, the guaranteed buffers and wrong estimates.
+    private static final int MIN_SLACK_PERCENT = 15;
+    private static final int MAX_SLACK_PERCENT = 25;
+
+    /** Writes that add keys are refused when the state is this far below the throttling threshold. */
+    private static final int HEADROOM_PERCENT = 15;
+
+    /** Stays between a state beyond its limit and the throttling threshold, so that such a node still serves. */
+    private static final int MIN_HEADROOM_PERCENT = 8;
+
+    /** Compactions and checkpoints keep the total this far below the throttling threshold. */
+    private static final int TARGET_SPARE_PERCENT = 8;
+
+    private static final int LOW_SPARE_PERCENT = 4;
+
+    /** The node is exhausted when the total is this far above the throttling threshold. */
+    private static final int EXHAUSTION_PERCENT = 3;
+
+    /** Sessions, elections and watches may add this much to the limit of the state. */
     private static final int RESERVE_PERCENT = 5;
 
-    /** Compactions and checkpoints keep the total below this. */
-    private static final int TARGET_PERCENT = 81;
+    /** The limit of release 0.2.0, whose nodes may have that many keys. */
+    private static final int MAX_STORED_STATE_PERCENT = 75;
 
-    /** Writes are delayed at this total, because they outpace the checkpoints. */
-    private static final int THROTTLE_PERCENT = 85;
+    /** A member catches up until its state is this far beyond what any primary admits. */
+    private static final int CATCH_UP_PERCENT = 1;
 
-    /** Writes are refused at this total. The rest is for buffers and the garbage collector. */
-    private static final int MAX_PERCENT = 88;
+    /** A restart holds the log twice, as it is read and as it is packed. */
+    private static final int MAX_LOG_PERCENT = 35;
 
     private static final int MIN_RECLAIMABLE_PERCENT = 2;
 
-    /** A written byte enters the log and the state, and a second window is granted before the first is measured. */
-    private static final int WINDOW_DIVISOR = 4;
+    /** A written byte is in the log, the WAL's queue, a rewrite, the state, the history, and an open snapshot. */
+    static final int COPY_COUNT = 6;
 
     private long getPercent(int percent) {
         return heapBytes * percent / 100;
     }
 
-    /** Includes history and logs only as far as they exceed their own share. */
+    private long getSlackBytes() {
+        return Math.clamp(
+                YOUNG_GENERATION_BYTES + getPercent(ESTIMATION_ERROR_PERCENT),
+                getPercent(MIN_SLACK_PERCENT),
+                getPercent(MAX_SLACK_PERCENT));
+    }
+
+    /** Returns the total at which writes wait, because they outpace the checkpoints, the compactions or the disk. */
+    long getThrottleBytes() {
+        return Math.max(heapBytes - getSlackBytes(), usage.stateBytes() + getPercent(MIN_HEADROOM_PERCENT));
+    }
+
+    /** Excludes what the node frees by itself, which delays writes but must not cause their refusal. */
     long getUsedBytes() {
-        return Math.max(usage.stateBytes(), usage.getTotalBytes() - getPercent(MAX_PERCENT - STATE_PERCENT));
+        return usage.stateBytes();
     }
 
     long getLimitBytes() {
-        return getPercent(STATE_PERCENT);
+        return heapBytes - getSlackBytes() - getPercent(HEADROOM_PERCENT);
     }
 
-    long getReserveBytes() {
-        return getPercent(RESERVE_PERCENT);
-    }
-
-    /** Returns by how much the state may grow with the reserve. */
+    /** Returns by how much sessions and elections may enlarge the state. */
     long getFreeStateBytes() {
-        return getLimitBytes() + getReserveBytes() - usage.stateBytes();
+        return getPercent(MAX_STORED_STATE_PERCENT + RESERVE_PERCENT) - usage.stateBytes();
     }
 
     /** Returns the same for connections and watches, which leave half the reserve to sessions and elections. */
     long getFreeClientBytes() {
-        return getFreeStateBytes() - getReserveBytes() / 2;
+        return getFreeStateBytes() - getPercent(RESERVE_PERCENT) / 2;
+    }
+
+    /** Returns the same for the entries that a member has missed. */
+    long getFreeCatchUpBytes() {
+        return getPercent(MAX_STORED_STATE_PERCENT + RESERVE_PERCENT + CATCH_UP_PERCENT) - usage.stateBytes();
     }
 
     private long getReclaimableLimitBytes() {
-        return Math.max(getPercent(TARGET_PERCENT) - usage.stateBytes(), getPercent(MIN_RECLAIMABLE_PERCENT));
+        return Math.max(
+                getThrottleBytes() - getPercent(TARGET_SPARE_PERCENT) - usage.stateBytes(),
+                getPercent(MIN_RECLAIMABLE_PERCENT));
     }
 
     long getHistoryLimitBytes() {
-        return getReclaimableLimitBytes() / 3;
+        return Math.min(diskLogBytes, getReclaimableLimitBytes() / 3);
     }
 
+    /** Returns the size that checkpoints keep the logs within. */
     long getLogLimitBytes() {
-        return getReclaimableLimitBytes() - getHistoryLimitBytes();
+        return Math.min(getMaxLogBytes(), getReclaimableLimitBytes() - getHistoryLimitBytes());
+    }
+
+    /** Returns the size of the logs at which writes wait even if the heap has room. */
+    private long getMaxLogBytes() {
+        return Math.min(diskLogBytes, getPercent(MAX_LOG_PERCENT));
     }
 
     /** Returns what the pool of unused chunks may keep. */
     long getPoolLimitBytes() {
-        return Math.max(0, getReclaimableLimitBytes() - usage.historyBytes() - usage.logBytes()) / 2;
+        return Math.max(0, getReclaimableLimitBytes() + usage.stateBytes() - usage.getTotalBytes()) / 2;
     }
 
     long getSpareBytes() {
-        return Math.max(0, getPercent(THROTTLE_PERCENT) - usage.getTotalBytes());
+        return Math.max(0, getThrottleBytes() - usage.getTotalBytes());
     }
 
-    boolean isExhausted() {
-        return usage.getTotalBytes() >= getPercent(MAX_PERCENT);
+    /** Returns a lower bound of {@link #getSpareBytes} once no checkpoint or compaction is due. */
+    long getSettledSpareBytes() {
+        return Math.max(getSpareBytes(), (getThrottleBytes() - usage.stateBytes()) / 3);
+    }
+
+    private long getFreeLogBytes() {
+        return Math.max(0, getMaxLogBytes() - usage.logBytes());
+    }
+
+    MemoryPressure.Level getPressureLevel() {
+        if (getReceivableBytes() <= 0) {
+            return MemoryPressure.Level.EXHAUSTED;
+        }
+        return getSpareBytes() < getPercent(LOW_SPARE_PERCENT) || getFreeLogBytes() < getMaxLogBytes() / 4
+                ? MemoryPressure.Level.THROTTLING
+                : MemoryPressure.Level.NORMAL;
+    }
+
+    /** Returns the size of the entries that would exhaust the node. */
+    long getReceivableBytes() {
+        return Math.min(
+                (getThrottleBytes() + getPercent(EXHAUSTION_PERCENT) - usage.getTotalBytes()) / COPY_COUNT,
+                getMaxLogBytes() + getMaxLogBytes() / 8 - usage.logBytes());
     }
 
     /**
-     * Returns what all primaries together may append between two reports. It shrinks with {@code freeBytes}, so that
-     * writes in flight exceed the limit by little, but stays open for those that add no state.
+     * Returns what all primaries together may append between two updates; a second window is used before the first is
+     * measured. It shrinks with {@code freeBytes}, so that writes in flight exceed the limit by little, but stays open
+     * for those that add no state.
      */
     long getWindowBytes(long freeBytes) {
-        return Math.min(getSpareBytes(), Math.max(freeBytes, getReserveBytes())) / WINDOW_DIVISOR;
+        long writableBytes = Math.min(getSpareBytes() / COPY_COUNT, getFreeLogBytes());
+        return Math.min(writableBytes, Math.max(freeBytes, getPercent(RESERVE_PERCENT)) / 2) / 2;
     }
 }

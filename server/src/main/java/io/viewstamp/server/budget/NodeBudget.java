@@ -1,6 +1,7 @@
 package io.viewstamp.server.budget;
 
 import io.viewstamp.protocol.ResourceBudget;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The budgets of one node, which outlive a reopening of its storage. Thread-safe. */
@@ -14,6 +15,7 @@ public final class NodeBudget {
     private final ResourceBudget connections;
 
     private final Supplier<DiskSpace> diskProbe;
+    private final HeapCorrection correction;
     private volatile long historyLimitBytes;
 
     /** Creates budgets without a limit of the disk. */
@@ -23,8 +25,15 @@ public final class NodeBudget {
 
     /** Creates budgets whose disk is measured by {@code diskProbe}, which may block. */
     public NodeBudget(String nodeName, ResourceLimits limits, Supplier<DiskSpace> diskProbe) {
+        this(nodeName, limits, diskProbe, () -> HeapCorrection.NO_MEASUREMENT);
+    }
+
+    /** Creates budgets that also compare their estimates with {@code heapProbe}; see {@link HeapCorrection#createProbe}. */
+    public NodeBudget(String nodeName, ResourceLimits limits, Supplier<DiskSpace> diskProbe, LongSupplier heapProbe) {
         this.diskProbe = diskProbe;
-        historyLimitBytes = new MemoryPlan(limits.heapBytes(), ReplicaUsage.NONE).getHistoryLimitBytes();
+        MemoryPlan emptyPlan = new MemoryPlan(limits.heapBytes(), ReplicaUsage.NONE, Long.MAX_VALUE);
+        correction = new HeapCorrection(heapProbe, emptyPlan.getThrottleBytes());
+        historyLimitBytes = emptyPlan.getHistoryLimitBytes();
         this.limits = limits;
         buffers = new ResourceBudget("buffer_bytes", nodeName, limits.bufferBytes());
         sendBuffers = new ResourceBudget("send_buffer_bytes", nodeName, limits.sendBufferBytes());
@@ -58,6 +67,16 @@ public final class NodeBudget {
 
     ResourceLimits getLimits() {
         return limits;
+    }
+
+    /** Returns the heap in use that neither {@code accountedBytes} nor the buffers explain. */
+    synchronized long updateCorrection(long accountedBytes, long nowNanos) {
+        return correction.updateCorrection(accountedBytes + buffers.getUsed() - getBorrowedBufferBytes(), nowNanos);
+    }
+
+    /** Returns the buffers in use beyond those that even a full node grants, which are part of the plan's slack. */
+    long getBorrowedBufferBytes() {
+        return Math.max(0, buffers.getUsed() - Math.ceilDiv(limits.bufferBytes(), 2));
     }
 
     /** A full node keeps an eighth of its connections, because clients must connect to delete keys. */

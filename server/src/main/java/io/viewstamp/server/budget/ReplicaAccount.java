@@ -6,17 +6,23 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ReplicaAccount {
     volatile ReplicaUsage usage = ReplicaUsage.NONE;
     volatile String primary = "";
+    volatile boolean refusesEntries;
     final AtomicLong executedBytes = new AtomicLong();
 
     ReplicaAccount() {}
 
-    /** Publishes the usage; {@code newExecutedBytes} is the size of the commands since the last call. */
+    /** Publishes the usage; {@code newExecutedBytes} is the size of the commands and of their effects since the last call. */
     public void update(ReplicaUsage newUsage, String newPrimary, long newExecutedBytes) {
         if (newExecutedBytes > 0 || !newUsage.equals(usage) || !newPrimary.equals(primary)) {
             usage = newUsage;
             primary = newPrimary;
             executedBytes.addAndGet(newExecutedBytes);
         }
+    }
+
+    /** Tells the primaries whether this replica lacks the memory for its group's log. */
+    public void setRefusesEntries(boolean refusesEntries) {
+        this.refusesEntries = refusesEntries;
     }
 
     public ReplicaUsage getUsage() {

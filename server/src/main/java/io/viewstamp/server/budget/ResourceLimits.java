@@ -16,7 +16,7 @@ public record ResourceLimits(long heapBytes, long bufferBytes, long sendBufferBy
     /** More than any test uses, and independent of the machine. */
     public static final ResourceLimits UNLIMITED = new ResourceLimits(1L << 50, 1L << 50, 1L << 50, Integer.MAX_VALUE);
 
-    private static final long EMPTY_NODE_HEAP_BYTES = 24L << 20;
+    static final long EMPTY_NODE_HEAP_BYTES = 24L << 20;
     private static final int MAX_CONNECTION_COUNT = 32_768;
     private static final long MIN_HEAP_BYTES_PER_CONNECTION = 32 * 1024;
 

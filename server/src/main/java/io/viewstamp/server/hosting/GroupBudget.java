@@ -1,45 +1,61 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.replication.Message;
 import io.viewstamp.replication.Replica;
-import io.viewstamp.server.budget.CapacityReport;
-import io.viewstamp.server.budget.MemberCapacity;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.ReplicaAccount;
 import io.viewstamp.server.budget.ReplicaUsage;
-import java.util.List;
+import io.viewstamp.statemachine.GroupService;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Accounts for one replica in its node's ledger, and applies the capacity of the group's members to its writes. */
+/** Accounts for one replica in its node's ledger, and keeps from it the messages that the node has no memory for. */
 final class GroupBudget {
-    /** A group may append this much per tick while a window is closed, so that a bulk load starves no election. */
-    private static final int ALLOWANCE_BYTES = 16 * 1024;
+    static final int ENTRY_OVERHEAD_BYTES = 64;
+    private static final int STREAM_BYTES = 1024;
 
-    private static final int ENTRY_OVERHEAD_BYTES = 64;
-    private static final int STREAM_BYTES = 512;
+    /** The window of a group whose log is pinned by a transfer, on a node that is short of memory. */
+    private static final int TRANSFER_WINDOW_BYTES = 10 * 1024;
+
+    /** A paged list that needs half of the group's history has this long to finish before the other half is written. */
+    private static final long LISTING_GRACE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final long groupId;
     private final HostedGroup group;
     private final MemoryLedger ledger;
     private final ReplicaAccount account;
-
-    private List<String> memberNames = List.of();
-    private List<MemberCapacity> members = List.of();
+    private final EntryFilter entryFilter;
+    private final DownloadAdmission downloads;
+    private final TransferMonitor transfers = new TransferMonitor();
     private long executedBytes;
     private long streamBytes;
 
-    /** Appended, but not yet counted against the members' windows, which all loops share. */
-    private long uncountedBytes;
+    // The most state and history since the stored checkpoint, and since the latest snapshot for one.
+    private long peakBytes;
+    private long peakSinceSnapshotBytes;
 
-    /** Appended beyond a window, and not yet covered by the allowance. */
-    private long excessBytes;
+    private long obsoleteBytes;
+    private long pinnedWindowBytes = Long.MAX_VALUE;
 
     GroupBudget(long groupId, HostedGroup group, MemoryLedger ledger) {
         this.groupId = groupId;
         this.group = group;
         this.ledger = ledger;
         this.account = ledger.openAccount(groupId);
+        this.entryFilter = new EntryFilter(ledger, this::createCostEstimator);
+        this.downloads = new DownloadAdmission(groupId, ledger, group::getNanoTime);
+    }
+
+    private ToLongFunction<byte[]> createCostEstimator() {
+        HostedState state = group.getState();
+        return Objects.requireNonNullElseGet(state.findService(), state::createService)
+                .createCostEstimator();
+    }
+
+    DownloadAdmission getDownloadAdmission() {
+        return downloads;
     }
 
     void close() {
@@ -59,96 +75,103 @@ final class GroupBudget {
     }
 
     /** @param primary empty unless this replica receives its writes */
-    void tick(Replica replica, long checkpointBytes, String primary) {
+    void tick(Replica replica, GroupCheckpoints checkpoints, String primary) {
         HostedState state = group.getState();
-        long stateBytes =
-                state.isLoading() ? checkpointBytes : state.getService().getStateBytes() + streamBytes;
-        long historyBytes = state.isLoading() ? 0 : state.getService().getHistoryBytes();
-        // A restart would load what has been deleted since the checkpoint, so that memory is not free yet.
-        long obsoleteBytes = Math.max(0, checkpointBytes - stateBytes - historyBytes);
+        StateLoader loader = state.getLoader();
+        GroupService service = state.findService();
+        long stateBytes = service == null ? estimateUnloadedState(checkpoints, loader) : service.getStateBytes();
+        long historyBytes = service == null ? 0 : service.getHistoryBytes();
+        entryFilter.tick(stateBytes, loader != null);
+
+        // A restart passes through every state since the checkpoint, so the memory of the largest is not free yet.
+        peakBytes = service == null ? 0 : Math.max(peakBytes, stateBytes + historyBytes);
+        peakSinceSnapshotBytes = Math.max(peakSinceSnapshotBytes, stateBytes + historyBytes);
+        obsoleteBytes = Math.max(0, peakBytes - stateBytes - historyBytes);
+        long transientBytes = Math.max(0, (service == null ? 0 : service.getTransientBytes()) - obsoleteBytes)
+                + checkpoints.getRewriteBytes(replica)
+                + entryFilter.getUnexecutedBytes();
+
+        ReplicaUsage usage = new ReplicaUsage(
+                stateBytes + streamBytes, historyBytes, replica.getLogBytes() + obsoleteBytes, transientBytes);
         account.update(
-                new ReplicaUsage(stateBytes, historyBytes, replica.getLogBytes() + obsoleteBytes),
+                usage,
                 primary,
-                executedBytes);
+                Math.max(executedBytes, usage.getSnapshotBytes() - getUsage().getSnapshotBytes()));
+        account.setRefusesEntries(entryFilter.isStuck(group.getNanoTime()));
         executedBytes = 0;
-        if (excessBytes > 0) {
-            excessBytes = consumeWindows(0) ? 0 : excessBytes - ALLOWANCE_BYTES;
+
+        pinnedWindowBytes = state.isServing() ? computePinnedWindowBytes(replica, state) : Long.MAX_VALUE;
+    }
+
+    private long estimateUnloadedState(GroupCheckpoints checkpoints, @Nullable StateLoader loader) {
+        return Math.max(
+                Math.max(checkpoints.getCheckpointBytes(), loader == null ? 0 : loader.getDecodedBytes()),
+                downloads.getHeapBytes(group.getLog().getCheckpointOpNumber()));
+    }
+
+    private long computePinnedWindowBytes(Replica replica, HostedState state) {
+        if (replica.getLogBytes() > replica.getLogBytesSinceCheckpoint()
+                && ledger.isThrottling()
+                && transfers.isTransferAdvancing(group.getNanoTime())) {
+            return TRANSFER_WINDOW_BYTES;
         }
+        long listedBytes = state.getService().getListedHistoryBytes();
+        long halfLimitBytes = listedBytes == 0 ? 0 : state.getHistoryLimits().pinnedBytes() / 2;
+        return listedBytes > halfLimitBytes
+                ? 1 + halfLimitBytes / (LISTING_GRACE_NANOS / MemoryLedger.UPDATE_INTERVAL_NANOS)
+                : Long.MAX_VALUE;
     }
 
-    private List<MemberCapacity> getMembers() {
-        List<String> names = group.getReplica().getConfiguration().members();
-        if (!names.equals(memberNames)) {
-            members = names.stream().map(ledger::getMember).toList();
+    /** Returns the memory that only a replay of the log since the checkpoint would need. */
+    long getObsoleteBytes() {
+        return obsoleteBytes;
+    }
+
+    void onSnapshotTaken() {
+        peakSinceSnapshotBytes = 0;
+    }
+
+    /** The latest snapshot has become the checkpoint. */
+    void onCheckpointWritten() {
+        peakBytes = peakSinceSnapshotBytes;
+    }
+
+    /** A checkpoint of another member, or the initial state, has replaced the state. */
+    void onStateReplaced() {
+        peakBytes = 0;
+        entryFilter.onStateReplaced();
+    }
+
+    /** Returns the window that lets the node keep the log for a transfer and the history for a list, or the maximum value. */
+    long getPinnedWindowBytes() {
+        return pinnedWindowBytes;
+    }
+
+    /** See {@link io.viewstamp.replication.ReplicaHost#getMaxRetainedLogBytes}. */
+    long getMaxRetainedLogBytes() {
+        if (ledger.isThrottling() && !transfers.isTransferAdvancing(group.getNanoTime())) {
+            return 0;
         }
-        memberNames = names;
-        return members;
+        long retainedBytes = ledger.getLogLimits().retainedBytes();
+        // A member is offered the checkpoint only once the log that it lacks is gone.
+        return group.getCapacity().hasMemberThatRefusesEntries() ? Math.min(1, retainedBytes) : retainedBytes;
     }
 
-    void onCommandSubmitted(byte[] command) {
-        uncountedBytes += command.length + ENTRY_OVERHEAD_BYTES;
-        if (uncountedBytes >= ALLOWANCE_BYTES) {
-            excessBytes = consumeWindows(uncountedBytes) ? 0 : uncountedBytes;
-            uncountedBytes = 0;
-        }
-    }
-
-    private boolean consumeWindows(long bytes) {
-        boolean open = true;
-        long nowNanos = group.getNanoTime();
-        for (MemberCapacity member : getMembers()) {
-            open &= member.consumeWindow(bytes, nowNanos);
-        }
-        return open;
-    }
-
-    /** Returns true while writes must wait for the next report of a member. */
-    boolean isThrottled() {
-        return excessBytes > 0;
-    }
-
-    /** See {@link io.viewstamp.statemachine.ServiceContext#findMemberShortage}. */
+    /** Returns what the replica may receive of {@code message}, or null. */
     @Nullable
-    String findMemberShortage(long addedBytes, boolean mayUseReserve) {
-        List<MemberCapacity> capacities = getMembers();
-        for (int index = 0; index < capacities.size(); index++) {
-            CapacityReport report = capacities.get(index).getReport();
-            if (report.getUsedBytes() + addedBytes - (mayUseReserve ? report.getReserveBytes() : 0)
-                    > report.getLimitBytes()) {
-                return ResourceBudget.describeRefusal(
-                        report.getResource(), memberNames.get(index), report.getUsedBytes(), report.getLimitBytes());
+    Message admitMessage(String sender, Message message) {
+        long nowNanos = group.getNanoTime();
+        transfers.onMessage(sender, message, group.getLog().getCheckpointOpNumber(), nowNanos);
+        if (message instanceof Message.CheckpointOffer offer) {
+            return downloads.tryReserve(offer.sizeBytes()) ? message : null;
+        }
+        // The replica appends nothing of a Prepare that leaves a gap, or that it has already.
+        if (message instanceof Message.Prepare prepare) {
+            long knownCount = group.getReplica().getReport().opNumber() + 1 - prepare.firstOpNumber();
+            if (knownCount < 0 || knownCount >= prepare.entries().size()) {
+                return message;
             }
         }
-        return null;
-    }
-
-    /** The primary decides on compactions, but every member stores the history. */
-    long getHistoryLimitBytes() {
-        long limitBytes = Long.MAX_VALUE;
-        for (MemberCapacity member : getMembers()) {
-            limitBytes = Math.min(limitBytes, member.getReport().getGroupHistoryBytes());
-        }
-        return limitBytes;
-    }
-
-    /**
-     * Returns false for a state transfer that the node has no memory for, as when the group has grown during its
-     * absence. The replica then stays behind, and asks again.
-     */
-    boolean admitMessage(Message message) {
-        if (message instanceof Message.CheckpointOffer offer) {
-            return ledger.tryReserveCheckpoint(groupId, offer.sizeBytes(), group.getNanoTime());
-        }
-        // A view change may need a short suffix of the log.
-        return !(message instanceof Message.NewState reply)
-                || !ledger.isExhausted()
-                || reply.entries().stream().mapToLong(entry -> entry.length).sum() <= ALLOWANCE_BYTES;
-    }
-
-    /** The chunks in flight occupy the heap of either node. */
-    long getDownloadWindowBytes(String source) {
-        return Math.min(
-                ledger.getMember(source).getReport().getWindowBytes(),
-                ledger.getMember(group.getNodeName()).getReport().getWindowBytes());
+        return entryFilter.filterMessage(message, nowNanos);
     }
 }

@@ -4,6 +4,7 @@ import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.NamespaceService;
 import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.storage.CheckpointReader;
 import io.viewstamp.storage.CheckpointReceiver;
@@ -11,6 +12,7 @@ import io.viewstamp.storage.GroupStorage;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class GroupCheckpoints implements Checkpoints {
     /** A rewrite unpacks the log on the event loop. */
     private static final long MAX_REWRITE_BYTES = 8L * 1024 * 1024;
+
+    /** A checkpoint is also due when a replay would process this many records, which takes about a second. */
+    private static final long MIN_REPLAY_RECORD_COUNT = 16L << 20;
+
+    /** Processing a record takes about as long as writing and loading this much of a checkpoint. */
+    private static final int CHECKPOINT_BYTES_PER_RECORD = 4;
+
+    private static final long CATCH_UP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long DOWNLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -32,6 +42,11 @@ final class GroupCheckpoints implements Checkpoints {
     private boolean immediateLoadingRequired;
     private long measuredOpNumber;
     private long checkpointBytes;
+
+    // At the latest snapshot.
+    private long snapshotLogBytes;
+    private long snapshotRecordCount;
+    private long snapshotNanos;
 
     /** Has yet to apply the entries of a checkpoint that is due. */
     private @Nullable GroupService awaitedService;
@@ -46,6 +61,7 @@ final class GroupCheckpoints implements Checkpoints {
         this.log = log;
         this.ledger = replicaLoop.getContext().ledger();
         this.thresholdFactor = drawThresholdFactor(replicaLoop);
+        this.snapshotNanos = replicaLoop.getLoop().getNanoTime();
     }
 
     private static double drawThresholdFactor(ReplicaLoop replicaLoop) {
@@ -63,29 +79,52 @@ final class GroupCheckpoints implements Checkpoints {
             // A rewrite copies the log again in every cycle of the WAL, so a checkpoint is due earlier.
             thresholdBytes = Math.max(minLogBytes / 8, Math.min(getCheckpointBytes() / 2, MAX_REWRITE_BYTES));
         }
-        boolean due = (replica.getLogBytesSinceCheckpoint() >= thresholdBytes || freesMemory(replica, minLogBytes))
+        boolean due = (replica.getLogBytesSinceCheckpoint() >= thresholdBytes
+                        || freesMemory(replica, minLogBytes)
+                        || shortensReplay(service))
                 && replica.getCommitNumber() > log.getCheckpointOpNumber();
         awaitedService = due ? service : null;
         if (due) {
             long opNumber = replica.getCommitNumber();
+            long logBytes = replica.getLogBytesSinceCheckpoint();
             service.runAfterApplied(() -> {
                 awaitedService = null;
                 if (replicaLoop.tryStartCheckpoint()) {
+                    snapshotLogBytes = logBytes;
                     writeCheckpoint(opNumber, service);
                 }
             });
-        } else if (log.isRewriteRequested()) {
+        } else if (log.isRewriteRequested()
+                && replicaLoop.getContext().storage().getPendingBytes() < MAX_REWRITE_BYTES) {
+            // The WAL may ask all groups at once, and each rewrite copies a log.
             replica.rewriteStorage();
         }
     }
 
-    /** Returns true if most of the last checkpoint has been deleted, or if the node needs the memory of this log. */
+    /** Returns true if most of the state has been deleted, or if this node or another member needs the memory. */
     private boolean freesMemory(Replica replica, long minLogBytes) {
-        long obsoleteBytes =
-                Math.max(0, checkpointBytes - group.getBudget().getUsage().getSnapshotBytes());
-        return obsoleteBytes > Math.max(minLogBytes, checkpointBytes / 2)
-                || obsoleteBytes + replica.getLogBytesSinceCheckpoint()
-                        >= ledger.getLogLimits().checkpointBytes();
+        long obsoleteBytes = group.getBudget().getObsoleteBytes();
+        if (obsoleteBytes + replica.getLogBytesSinceCheckpoint()
+                >= ledger.getLogLimits().checkpointBytes()) {
+            return true;
+        }
+        return obsoleteBytes > minLogBytes
+                && (obsoleteBytes > group.getBudget().getUsage().getSnapshotBytes()
+                        || (group.getNanoTime() - snapshotNanos >= CATCH_UP_INTERVAL_NANOS
+                                && group.getCapacity().hasMemberThatRefusesEntries()));
+    }
+
+    /** A short entry may compare or delete a whole range, so the size of the log does not bound the time of its replay. */
+    private boolean shortensReplay(GroupService service) {
+        // The count of a state that has replaced an earlier one starts at 0.
+        snapshotRecordCount = Math.min(snapshotRecordCount, service.getProcessedRecordCount());
+        return service.getProcessedRecordCount() - snapshotRecordCount
+                >= Math.max(MIN_REPLAY_RECORD_COUNT, checkpointBytes / CHECKPOINT_BYTES_PER_RECORD) * thresholdFactor;
+    }
+
+    /** Returns the size of the entries that will be copied into the WAL when the running checkpoint is durable. */
+    long getRewriteBytes(Replica replica) {
+        return writing ? Math.max(0, replica.getLogBytesSinceCheckpoint() - snapshotLogBytes) : 0;
     }
 
     /** Returns the last result of {@link #getCheckpointBytes}. */
@@ -112,11 +151,15 @@ final class GroupCheckpoints implements Checkpoints {
         boolean started = false;
         try {
             Snapshot snapshot = service.takeSnapshot();
+            snapshotRecordCount = service.getProcessedRecordCount();
+            snapshotNanos = group.getNanoTime();
+            group.getBudget().onSnapshotTaken();
             storage.writeCheckpoint(opNumber, snapshot::writeTo, () -> {
                 releaseSlot();
                 snapshot.release();
                 // A state transfer or a reset may have replaced the state in the meantime.
                 if (group.getState().hasService(service)) {
+                    group.getBudget().onCheckpointWritten();
                     group.callReplica(replica -> replica.onCheckpointWritten(opNumber));
                 }
             });
@@ -185,16 +228,22 @@ final class GroupCheckpoints implements Checkpoints {
     @Override
     public Receiver openReceiver(long opNumber, long sizeBytes) {
         boolean deferred = group.hasLostState() && !immediateLoadingRequired;
+        StateLoader postponedLoader = unloadUnlessBothFit();
+        DownloadAdmission admission = group.getBudget().getDownloadAdmission();
+        long keptBytes = deferred || postponedLoader != null
+                ? 0
+                : group.getBudget().getUsage().getSnapshotBytes();
+        LongPredicate hasRoom = heapBytes -> admission.tryExtendReservation(opNumber, sizeBytes, heapBytes, keptBytes);
         CheckpointReceiver<Runnable> receiver = storage.openReceiver(opNumber, content -> {
             if (deferred) {
+                NamespaceService.measureSnapshot(content, hasRoom);
                 return () -> group.getState().deferLoading(opNumber, true);
             }
-            GroupService service = group.getState().loadService(content);
+            GroupService service = group.getState().loadService(content, hasRoom);
             return () -> group.getState().setService(service);
         });
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
         long startNanos = group.getNanoTime();
-        StateLoader postponedLoader = unloadUnlessBothFit();
         replicaLoop.getDownloads().addDownload(sizeBytes, group::isRecovering, startNanos);
         return new Receiver() {
             private boolean closed;
@@ -202,7 +251,7 @@ final class GroupCheckpoints implements Checkpoints {
             @Override
             public void write(byte[] chunk, Runnable onWritten) {
                 // Renews the reservation that admitted the offer.
-                var _ = ledger.tryReserveCheckpoint(group.getGroupId(), sizeBytes, group.getNanoTime());
+                var _ = admission.tryReserve(sizeBytes);
                 receiver.write(chunk, () -> reportWritten(onWritten));
             }
 
@@ -226,6 +275,7 @@ final class GroupCheckpoints implements Checkpoints {
                                 ? null
                                 : () -> {
                                     receiver.accept();
+                                    group.getBudget().onStateReplaced();
                                     replaceState.run();
                                 })));
             }

@@ -18,6 +18,7 @@ import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.HistoryPins;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.GetBatch;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ final class GroupRequests implements CallerListener {
     private final RequestQueue priorityRequests;
     private final RequestQueue reads;
     private final RequestQueue writes;
+    private final RefusedWrites refusedWrites = new RefusedWrites();
     private final RequestLimit.GroupShare limit;
     private final RequestForwarder forwarder;
     private final BackupReports reports;
@@ -115,10 +117,16 @@ final class GroupRequests implements CallerListener {
             case RESPONSES_LOST -> forwarder.abandonRequests();
             case RESPONSE -> forwarder.onResponse(message.getResponse());
             case PINNED_REVISION ->
-                group.callLoadedService(service -> service.getHistoryPins()
-                        .setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS));
+                group.callLoadedService(service -> addMemberPins(sender, message, service.getHistoryPins()));
             case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
             case BODY_NOT_SET -> {}
+        }
+    }
+
+    private static void addMemberPins(String sender, ServingMessage message, HistoryPins pins) {
+        pins.setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS);
+        if (message.getListingRevision() != 0) {
+            pins.addMemberListing(message.getListingRevision());
         }
     }
 
@@ -157,13 +165,24 @@ final class GroupRequests implements CallerListener {
                     .build());
         } else if (!serving) {
             dispatchAsBackup(open);
-        } else if (request.getBodyCase() != Request.BodyCase.WRITE || group.isAcceptingWrites()) {
-            group.handleRequest(request, open.caller);
-        } else if (mayWait) {
-            return false;
+        } else if (request.getBodyCase() == Request.BodyCase.WRITE) {
+            return tryDispatchWrite(open, mayWait);
         } else {
-            open.refuseAsOverloaded("the log of the group is full");
+            group.tryHandleRequest(request, open.caller);
         }
+        return true;
+    }
+
+    private boolean tryDispatchWrite(OpenRequest open, boolean mayWait) {
+        if (!refusedWrites.followsRefusedWrite(open.request)) {
+            if (group.isAcceptingWrites() && group.tryHandleRequest(open.request, open.caller)) {
+                return true;
+            } else if (mayWait) {
+                return false;
+            }
+            refusedWrites.addWrite(open.request);
+        }
+        open.refuseAsOverloaded(group.getCapacity().describeDelay());
         return true;
     }
 
@@ -174,7 +193,7 @@ final class GroupRequests implements CallerListener {
         } else if (GroupService.needsPrimary(open.request)) {
             forwarder.forward(open, primary);
         } else {
-            group.handleRequest(open.request, open.caller);
+            group.tryHandleRequest(open.request, open.caller);
         }
     }
 
@@ -244,6 +263,9 @@ final class GroupRequests implements CallerListener {
     }
 
     void tick() {
+        if (writes.isEmpty()) {
+            refusedWrites.clear();
+        }
         if (forwarder.checkTimeout()) {
             group.callReplica(Replica::probePrimary);
         }
@@ -253,9 +275,11 @@ final class GroupRequests implements CallerListener {
         if (routeNotice != null && !routeNotice.getRouteChange().getSpreadClients() && shouldSpreadClients()) {
             publishRoute(routeNotice.getRouteChange());
         }
+        HistoryPins pins = group.getState().getService().getHistoryPins();
         reports.sendPin(
-                group.getState().getService().getHistoryPins().getOldestLocalRevision(),
-                group::broadcastServingMessage);
+                pins.getOldestLocalRevision(),
+                report ->
+                        group.broadcastServingMessage(report.setListingRevision(pins.getOldestLocalListingRevision())));
         String primary = group.findPrimaryForForwarding();
         if (primary != null) {
             reports.sendBacklog(report -> group.sendServingMessage(primary, report));

@@ -49,6 +49,7 @@ final class HostedGroup implements ReplicaHost {
     private final GroupStorage storage;
     private final GroupLog log;
     private final GroupBudget budget;
+    private final GroupCapacity capacity;
     private final GroupCheckpoints checkpoints;
     private final HostedState state;
     private final GroupRequests requests;
@@ -77,6 +78,7 @@ final class HostedGroup implements ReplicaHost {
         this.storage = context.storage().openGroup(groupId, loop);
         this.log = new GroupLog(storage, replicaLoop.getDurability(), this::onDurable);
         this.budget = new GroupBudget(groupId, this, context.ledger());
+        this.capacity = new GroupCapacity(this, context.ledger());
         this.checkpoints = new GroupCheckpoints(this, replicaLoop, storage, log);
         this.state = new HostedState(this, replicaLoop, storage);
         this.requests = new GroupRequests(this, replicaLoop);
@@ -111,6 +113,10 @@ final class HostedGroup implements ReplicaHost {
 
     GroupBudget getBudget() {
         return budget;
+    }
+
+    GroupCapacity getCapacity() {
+        return capacity;
     }
 
     GroupLog getLog() {
@@ -281,11 +287,13 @@ final class HostedGroup implements ReplicaHost {
         checkpoints.requireImmediateLoading();
     }
 
-    void handleRequest(ClientRequest request, Caller caller) {
+    /** Returns false for a write that must wait. */
+    boolean tryHandleRequest(ClientRequest request, Caller caller) {
         try {
-            state.getService().handle(request, caller);
+            return state.getService().tryHandle(request, caller);
         } catch (RuntimeException | Error e) {
             fail(e);
+            return true;
         }
     }
 
@@ -293,11 +301,14 @@ final class HostedGroup implements ReplicaHost {
         if (!peerLevels.admitMessage(sender, state.getFeatureLevel())) {
             return;
         }
-        if (!budget.admitMessage(envelope.message())) {
-            return;
-        }
         contacts.add(sender);
-        callReplica(running -> running.onMessage(sender, envelope));
+        callReplica(running -> {
+            Message admitted = budget.admitMessage(sender, envelope.message());
+            if (admitted != null) {
+                running.onMessage(
+                        sender, new Envelope(envelope.epoch(), envelope.view(), envelope.incarnation(), admitted));
+            }
+        });
         resumeParkedRequests();
     }
 
@@ -349,7 +360,7 @@ final class HostedGroup implements ReplicaHost {
     private void updateBudget(Replica running) {
         budget.tick(
                 running,
-                checkpoints.getCheckpointBytes(),
+                checkpoints,
                 report == null || report.status() != ReplicaStatus.NORMAL ? "" : report.primary());
     }
 
@@ -426,10 +437,7 @@ final class HostedGroup implements ReplicaHost {
     }
 
     boolean isAcceptingWrites() {
-        return replica != null
-                && replica.isAcceptingCommands()
-                && !replicaLoop.isStorageBacklogged()
-                && !budget.isThrottled();
+        return replica != null && replica.isAcceptingCommands() && !replicaLoop.isStorageBacklogged();
     }
 
     /** Returns true while this member expects to learn of a new primary, which may be itself. */
@@ -525,12 +533,12 @@ final class HostedGroup implements ReplicaHost {
 
     @Override
     public long getMaxRetainedLogBytes() {
-        return context.ledger().getLogLimits().retainedBytes();
+        return budget.getMaxRetainedLogBytes();
     }
 
     @Override
     public long getMaxDownloadWindowBytes(String source) {
-        return budget.getDownloadWindowBytes(source);
+        return capacity.getDownloadWindowBytes(source);
     }
 
     @Override
@@ -572,6 +580,11 @@ final class HostedGroup implements ReplicaHost {
         }
         statusChanged = true;
         requestFlush();
+    }
+
+    @Override
+    public boolean isDiskTrusted() {
+        return context.storage().isDiskTrusted();
     }
 
     @Override

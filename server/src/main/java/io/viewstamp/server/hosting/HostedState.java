@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a {@link HostedGroup}, which is in memory, being loaded, or absent while the replica is stopped. */
@@ -40,14 +41,20 @@ final class HostedState implements ServiceContext {
         return NamespaceService.create(this, replicaLoop.getContext().options().namespace());
     }
 
-    /** May run on any thread. */
-    GroupService loadService(InputStream content) throws IOException {
+    /** May run on any thread. See {@link NamespaceService#restore} for {@code hasRoom}. */
+    GroupService loadService(InputStream content, LongPredicate hasRoom) throws IOException {
         return NamespaceService.restore(
-                this, content, replicaLoop.getContext().options().namespace());
+                this, content, replicaLoop.getContext().options().namespace(), hasRoom);
     }
 
     GroupService getService() {
         return Objects.requireNonNull(service);
+    }
+
+    /** Returns the service, also while a loader is executing the log on it. */
+    @Nullable
+    GroupService findService() {
+        return loader == null ? service : loader.getPartialService();
     }
 
     boolean hasService(GroupService candidate) {
@@ -59,6 +66,7 @@ final class HostedState implements ServiceContext {
     }
 
     void resetService() {
+        group.getBudget().onStateReplaced();
         setService(createService());
     }
 
@@ -161,7 +169,17 @@ final class HostedState implements ServiceContext {
 
     @Override
     public @Nullable String findMemberShortage(long addedBytes, boolean mayUseReserve) {
-        return group.getBudget().findMemberShortage(addedBytes, mayUseReserve);
+        return group.getCapacity().findMemberShortage(addedBytes, mayUseReserve);
+    }
+
+    @Override
+    public @Nullable String findExecutionShortage(long costBytes) {
+        return group.getCapacity().findExecutionShortage(costBytes);
+    }
+
+    @Override
+    public boolean tryChargeWrite(long costBytes, boolean isEssential) {
+        return group.getCapacity().tryChargeWrite(costBytes, isEssential);
     }
 
     @Override
@@ -181,11 +199,7 @@ final class HostedState implements ServiceContext {
 
     @Override
     public long submit(byte[] command) {
-        long opNumber = group.getReplica().submit(command);
-        if (opNumber != REJECTED) {
-            group.getBudget().onCommandSubmitted(command);
-        }
-        return opNumber;
+        return group.getReplica().submit(command);
     }
 
     @Override
@@ -210,8 +224,9 @@ final class HostedState implements ServiceContext {
 
     private Runnable createServiceTask(Runnable action) {
         GroupService owner = getService();
-        return () -> group.callLoadedService(current -> {
-            if (current.equals(owner)) {
+        // A loader may hold the owner for a while, and a dropped task would leave one of its queues waiting forever.
+        return () -> group.callReplica(_ -> {
+            if (owner.equals(findService())) {
                 action.run();
             }
         });
@@ -222,7 +237,7 @@ final class HostedState implements ServiceContext {
         return replicaLoop
                 .getHistoryBudget()
                 .getLimits()
-                .limitTo(group.getBudget().getHistoryLimitBytes());
+                .limitTo(group.getCapacity().getHistoryLimitBytes());
     }
 
     @Override

@@ -187,13 +187,16 @@ public final class ReplicaLoop {
     private void tick() {
         if (groups.isEmpty()) {
             ticking = false;
+            context.ledger().setStorageQueueBytes(0);
             return;
         }
         lastTickDelayNanos = loop.getNanoTime() - nextTickNanos;
         context.renewalBacklog().recordLoopDelay(lastTickDelayNanos, loop.getNanoTime());
         routeNotifier.sendNextNotices();
         scheduleTick();
-        storageBacklogged = context.storage().getPendingBytes() > MAX_PENDING_STORAGE_BYTES;
+        long storageQueueBytes = context.storage().getPendingBytes();
+        context.ledger().setStorageQueueBytes(storageQueueBytes);
+        storageBacklogged = storageQueueBytes > MAX_PENDING_STORAGE_BYTES;
         for (HostedGroup group : groups.values()) {
             group.tick();
         }

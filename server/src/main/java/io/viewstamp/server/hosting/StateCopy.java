@@ -35,7 +35,7 @@ final class StateCopy {
         try {
             ChunkQueue content = new ChunkQueue();
             snapshot.writeTo(content);
-            GroupService copy = group.getState().loadService(content.openInput());
+            GroupService copy = group.getState().loadService(content.openInput(), _ -> true);
             commands.forEach((opNumber, command) -> {
                 boolean isApplied = false;
                 while (!isApplied) {

@@ -34,6 +34,8 @@ final class StateLoader {
     private boolean started;
     private byte @Nullable [] suspendedCommand;
     private boolean postponed;
+    private @Nullable GroupService partialService;
+    private volatile long decodedBytes;
 
     /** Live writes committed since the last slice. The next slice includes it, so that loading ends at any write rate. */
     private long committedBytes;
@@ -62,6 +64,17 @@ final class StateLoader {
         this.postponed = postponed;
     }
 
+    /** Returns the state as far as it is built, or null until the checkpoint is decoded. */
+    @Nullable
+    GroupService getPartialService() {
+        return partialService;
+    }
+
+    /** Returns the heap of the part of the checkpoint that is decoded. */
+    long getDecodedBytes() {
+        return decodedBytes;
+    }
+
     long getAgeNanos() {
         return group.getNanoTime() - createdNanos;
     }
@@ -75,6 +88,7 @@ final class StateLoader {
     /** Continues with {@code service}, which has executed the commands up to this loader's op number. */
     void startFrom(GroupService service) {
         started = true;
+        partialService = service;
         group.getLoop().defer(() -> startExecution(service));
     }
 
@@ -94,7 +108,10 @@ final class StateLoader {
      */
     private Runnable decodeCheckpoint(InputStream content) throws IOException {
         try {
-            GroupService service = group.getState().loadService(content);
+            GroupService service = group.getState().loadService(content, heapBytes -> {
+                decodedBytes = heapBytes;
+                return true;
+            });
             return () -> startExecution(service);
         } catch (UncheckedIOException e) {
             // A read error, which fails the storage.
@@ -120,6 +137,7 @@ final class StateLoader {
     }
 
     private void startExecution(GroupService service) {
+        partialService = service;
         committedBytes = 0;
         continueLoading(service);
     }

@@ -23,7 +23,10 @@ import org.junit.jupiter.api.Test;
 /** Nodes whose state reaches their memory or their disk. */
 class MemoryBudgetTest extends ScriptedFailureTest {
     private static final long HEAP_BYTES = 4 << 20;
-    private static final ResourceLimits LIMITS = new ResourceLimits(HEAP_BYTES, 1 << 24, 1 << 24, 1000);
+
+    /** A small heap's limit of the state is 60%, which is here 75% of {@link #HEAP_BYTES}. */
+    private static final ResourceLimits LIMITS = new ResourceLimits(HEAP_BYTES * 5 / 4, 1 << 24, 1 << 24, 1000);
+
     private static final String VALUE = "x".repeat(10_000);
 
     private ClusterStatus getClusterStatus(String node) {

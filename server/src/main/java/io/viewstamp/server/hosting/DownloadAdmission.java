@@ -1,0 +1,62 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.server.budget.MemoryLedger;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Reserves memory for the checkpoints that a replica downloads. An offer has only the size of the file, so the heap of
+ * the state is measured while the file is read. Thread-safe.
+ */
+final class DownloadAdmission {
+    /** After this time a group may have other contents, with another ratio of heap to file size. */
+    private static final long RATIO_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private final long groupId;
+    private final MemoryLedger ledger;
+    private final LongSupplier nanoClock;
+
+    // Of the last file that did not fit.
+    private double heapToFileRatio = 1;
+    private long rejectionNanos;
+
+    // Of the last file that was read.
+    private long measuredOpNumber;
+    private long measuredHeapBytes;
+
+    DownloadAdmission(long groupId, MemoryLedger ledger, LongSupplier nanoClock) {
+        this.groupId = groupId;
+        this.ledger = ledger;
+        this.nanoClock = nanoClock;
+    }
+
+    /** Returns false if a checkpoint with {@code fileBytes} is known not to fit. A repeated call renews the reservation. */
+    synchronized boolean tryReserve(long fileBytes) {
+        long nowNanos = nanoClock.getAsLong();
+        double ratio = nowNanos - rejectionNanos < RATIO_LIFETIME_NANOS ? heapToFileRatio : 1;
+        return ledger.tryReserveCheckpoint(groupId, (long) Math.ceil(fileBytes * ratio), 0, nowNanos);
+    }
+
+    /**
+     * Returns false if the part of a downloaded file that has been read does not fit.
+     *
+     * @param keptBytes the heap of the replica's present state, if that stays in memory until the file is decoded
+     */
+    synchronized boolean tryExtendReservation(long opNumber, long fileBytes, long heapBytes, long keptBytes) {
+        long nowNanos = nanoClock.getAsLong();
+        measuredOpNumber = opNumber;
+        measuredHeapBytes = heapBytes;
+        if (ledger.tryReserveCheckpoint(groupId, heapBytes, keptBytes, nowNanos)) {
+            return true;
+        }
+        heapToFileRatio = Math.max(1, (double) heapBytes / fileBytes);
+        rejectionNanos = nowNanos;
+        ledger.releaseReservation(groupId);
+        return false;
+    }
+
+    /** Returns the heap of the checkpoint at {@code opNumber}, or 0 unless it was the last to be downloaded. */
+    synchronized long getHeapBytes(long opNumber) {
+        return opNumber == measuredOpNumber ? measuredHeapBytes : 0;
+    }
+}

@@ -1,0 +1,149 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.replication.Message;
+import io.viewstamp.server.budget.MemoryLedger;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops the log entries that this node has no memory for, as the network might. Primaries ignore the capacity of a member
+ * that is slow or unreachable, so a member must protect itself. It stays behind, and asks again once it has room.
+ */
+final class EntryFilter {
+    /** Clients register and results are cached even if no key is added. */
+    private static final int TOLERATED_GROWTH_BYTES = 64 * 1024;
+
+    /** If an entry is still uncommitted after this time, the group needs this member's acknowledgement. */
+    private static final long QUORUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** The same while the node frees memory by itself. The compactions behind the entry must not wait forever. */
+    private static final long FREEING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long STUCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long NOT_REFUSING = -1;
+
+    private final MemoryLedger ledger;
+    private final Supplier<ToLongFunction<byte[]>> estimatorFactory;
+    private long stateBytes;
+
+    /** The size of the state when the node last had room for more. */
+    private long admittedStateBytes;
+
+    /** The cost of the first entry of the last message, if none of that message was accepted. */
+    private long refusedBytes = NOT_REFUSING;
+
+    private long refusingSinceNanos;
+
+    /** The cost of the entries since the last tick or, while the state is being loaded, since the load began. */
+    private long unexecutedBytes;
+
+    private boolean wasLoading;
+
+    /** @param estimatorFactory see {@link io.viewstamp.statemachine.GroupService#createCostEstimator} */
+    EntryFilter(MemoryLedger ledger, Supplier<ToLongFunction<byte[]>> estimatorFactory) {
+        this.ledger = ledger;
+        this.estimatorFactory = estimatorFactory;
+    }
+
+    void tick(long currentStateBytes, boolean isLoading) {
+        stateBytes = currentStateBytes;
+        if (ledger.canEnlargeState(0) || (wasLoading && unexecutedBytes <= TOLERATED_GROWTH_BYTES)) {
+            admittedStateBytes = stateBytes;
+        }
+        wasLoading = isLoading;
+        unexecutedBytes = isLoading ? unexecutedBytes : 0;
+        if (refusedBytes != NOT_REFUSING && hasRoom(refusedBytes, 0)) {
+            refusedBytes = NOT_REFUSING;
+        }
+    }
+
+    /** The replica has skipped the refused entries. */
+    void onStateReplaced() {
+        refusedBytes = NOT_REFUSING;
+        unexecutedBytes = 0;
+    }
+
+    /** Returns true if the replica has been without memory for its next entry for longer than a checkpoint takes. */
+    boolean isStuck(long nowNanos) {
+        return refusedBytes != NOT_REFUSING && nowNanos - refusingSinceNanos >= STUCK_TIMEOUT_NANOS;
+    }
+
+    long getUnexecutedBytes() {
+        return unexecutedBytes;
+    }
+
+    /** Returns {@code message}, a copy with fewer entries, or null to drop it. */
+    @Nullable
+    Message filterMessage(Message message, long nowNanos) {
+        return switch (message) {
+            case Message.Prepare prepare
+            when !prepare.entries().isEmpty() -> {
+                List<byte[]> entries =
+                        acceptEntries(prepare.entries(), prepare.commitNumber() < prepare.firstOpNumber(), nowNanos);
+                yield new Message.Prepare(prepare.firstOpNumber(), entries, prepare.commitNumber());
+            }
+            case Message.NewState reply
+            when !reply.entries().isEmpty() -> {
+                List<byte[]> entries =
+                        acceptEntries(reply.entries(), reply.commitNumber() < reply.firstOpNumber(), nowNanos);
+                yield entries.isEmpty()
+                        ? null
+                        : new Message.NewState(
+                                reply.transferId(), reply.firstOpNumber(), entries, reply.commitNumber());
+            }
+            // With the true sentOpNumber, the backup would ask for the dropped entries again.
+            case Message.Commit commit
+            when refusedBytes != NOT_REFUSING && commit.commitNumber() >= commit.sentOpNumber() ->
+                new Message.Commit(commit.commitNumber(), 0, commit.baseOpNumber());
+            default -> message;
+        };
+    }
+
+    /** Returns the longest prefix of {@code entries} that fits. */
+    private List<byte[]> acceptEntries(List<byte[]> entries, boolean isUncommitted, long nowNanos) {
+        ToLongFunction<byte[]> estimator = estimatorFactory.get();
+        boolean isNeeded = isUncommitted && isNeededForQuorum(nowNanos);
+        long acceptedBytes = 0;
+        for (int index = 0; index < entries.size(); index++) {
+            long bytes = Math.max(entries.get(index).length, estimator.applyAsLong(entries.get(index)));
+            if (isNeeded
+                    && (acceptedBytes + bytes <= GroupCapacity.MAX_ORDINARY_WRITE_BYTES
+                            || ledger.canReceiveEntries(bytes))) {
+                admittedStateBytes = stateBytes;
+            } else if (!hasRoom(bytes, acceptedBytes)) {
+                if (index == 0) {
+                    refusingSinceNanos = refusedBytes == NOT_REFUSING ? nowNanos : refusingSinceNanos;
+                    refusedBytes = bytes;
+                }
+                return entries.subList(0, index);
+            }
+            refusedBytes = NOT_REFUSING;
+            ledger.onEntriesReceived(bytes);
+            unexecutedBytes += bytes;
+            acceptedBytes += bytes;
+        }
+        return entries;
+    }
+
+    private boolean isNeededForQuorum(long nowNanos) {
+        return refusedBytes != NOT_REFUSING
+                && nowNanos - refusingSinceNanos
+                        >= (ledger.isFreeingMemory() && !ledger.canReceiveEntries(0)
+                                ? FREEING_TIMEOUT_NANOS
+                                : QUORUM_TIMEOUT_NANOS);
+    }
+
+    /** A small message may carry a compaction, or the short suffix that a view change needs. */
+    private boolean hasRoom(long entryBytes, long precedingBytes) {
+        boolean isOrdinary = entryBytes <= GroupCapacity.MAX_ORDINARY_WRITE_BYTES;
+        long addedBytes = isOrdinary ? 0 : entryBytes;
+        return (precedingBytes + entryBytes <= GroupCapacity.MAX_SMALL_WRITE_BYTES
+                        || ledger.canReceiveEntries(addedBytes))
+                && (ledger.canEnlargeState(addedBytes + (wasLoading ? unexecutedBytes : 0))
+                        || (isOrdinary && stateBytes + unexecutedBytes <= admittedStateBytes + TOLERATED_GROWTH_BYTES));
+    }
+}

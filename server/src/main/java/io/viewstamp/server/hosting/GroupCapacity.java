@@ -1,0 +1,154 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.server.budget.CapacityReport;
+import io.viewstamp.server.budget.MemberCapacity;
+import io.viewstamp.server.budget.MemoryLedger;
+import io.viewstamp.server.budget.MemoryPressure;
+import io.viewstamp.server.budget.WriteWindow;
+import io.viewstamp.statemachine.ServiceContext;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the reports of a group's members to the writes of its primary. */
+final class GroupCapacity {
+    static final int MAX_SMALL_WRITE_BYTES = 16 * 1024;
+
+    /** The slack of a node covers one such write beyond the window: the largest request with the largest result. */
+    static final long MAX_ORDINARY_WRITE_BYTES = 8L << 20;
+
+    /** The window of a group's deletions, sessions and elections while that of a member is closed. */
+    private static final int ESSENTIAL_WINDOW_BYTES = 80 * 1024;
+
+    private final HostedGroup group;
+    private final MemoryLedger ledger;
+    private final WriteWindow essentialWindow = new WriteWindow();
+    private final WriteWindow pinnedWindow = new WriteWindow();
+    private List<String> memberNames = List.of();
+    private List<MemberCapacity> members = List.of();
+
+    /** The member for which the last write had to wait. */
+    private @Nullable String blockingMember;
+
+    GroupCapacity(HostedGroup group, MemoryLedger ledger) {
+        this.group = group;
+        this.ledger = ledger;
+    }
+
+    private List<MemberCapacity> getMembers() {
+        List<String> names = group.getReplica().getConfiguration().members();
+        if (!names.equals(memberNames)) {
+            members = names.stream().map(ledger::getMember).toList();
+        }
+        memberNames = names;
+        return members;
+    }
+
+    /** See {@link ServiceContext#tryChargeWrite}. */
+    boolean tryChargeWrite(long costBytes, boolean isEssential) {
+        long nowNanos = group.getNanoTime();
+        boolean isSmall = costBytes <= MAX_SMALL_WRITE_BYTES;
+        long pinnedWindowBytes = group.getBudget().getPinnedWindowBytes();
+        boolean isPinned = pinnedWindowBytes != Long.MAX_VALUE;
+        pinnedWindow.refill(pinnedWindowBytes, nowNanos);
+        blockingMember = isPinned && !pinnedWindow.isOpen()
+                ? group.getNodeName()
+                : findClosedWindow(costBytes, isSmall, nowNanos);
+        if (blockingMember == null) {
+            members.forEach(member -> member.chargeWrite(costBytes, isSmall));
+            pinnedWindow.charge(isPinned ? costBytes : 0);
+            return true;
+        }
+        essentialWindow.refill(ESSENTIAL_WINDOW_BYTES, nowNanos);
+        if (isEssential && isSmall && essentialWindow.isOpen()) {
+            essentialWindow.charge(costBytes);
+            return true;
+        }
+        return false;
+    }
+
+    private @Nullable String findClosedWindow(long costBytes, boolean isSmall, long nowNanos) {
+        List<MemberCapacity> capacities = getMembers();
+        for (int index = 0; index < capacities.size(); index++) {
+            MemberCapacity member = capacities.get(index);
+            if (!member.isWindowOpen(isSmall, nowNanos)
+                    || exceedsLimit(costBytes, member.getReport(), MemoryPressure::getAvailableWriteBytes)) {
+                return memberNames.get(index);
+            }
+        }
+        return null;
+    }
+
+    private static boolean exceedsLimit(long costBytes, CapacityReport report, ToLongFunction<MemoryPressure> limit) {
+        if (costBytes <= MAX_ORDINARY_WRITE_BYTES) {
+            return false;
+        }
+        return costBytes
+                > (report.hasPressure()
+                        ? limit.applyAsLong(report.getPressure())
+                        : report.getLimitBytes() - report.getUsedBytes());
+    }
+
+    /** Returns the message for a write that has waited too long. */
+    String describeDelay() {
+        return blockingMember == null
+                ? "the log of the group is full"
+                : "the write waits for node " + blockingMember + " to free " + MemoryLedger.HEAP + " or log_bytes";
+    }
+
+    /** See {@link ServiceContext#findExecutionShortage}. */
+    @Nullable
+    String findExecutionShortage(long costBytes) {
+        List<MemberCapacity> capacities = getMembers();
+        for (int index = 0; index < capacities.size(); index++) {
+            CapacityReport report = capacities.get(index).getReport();
+            if (exceedsLimit(costBytes, report, MemoryPressure::getMaxWriteBytes)) {
+                return describeRefusal(index, report) + ", required=" + costBytes;
+            }
+        }
+        return null;
+    }
+
+    /** See {@link ServiceContext#findMemberShortage}. */
+    @Nullable
+    String findMemberShortage(long addedBytes, boolean mayUseReserve) {
+        List<MemberCapacity> capacities = getMembers();
+        for (int index = 0; index < capacities.size(); index++) {
+            CapacityReport report = capacities.get(index).getReport();
+            if (report.getUsedBytes() + addedBytes - (mayUseReserve ? report.getReserveBytes() : 0)
+                    > report.getLimitBytes()) {
+                return describeRefusal(index, report);
+            }
+        }
+        return null;
+    }
+
+    private String describeRefusal(int memberIndex, CapacityReport report) {
+        return ResourceBudget.describeRefusal(
+                report.getResource(), memberNames.get(memberIndex), report.getUsedBytes(), report.getLimitBytes());
+    }
+
+    /** The primary decides on compactions, but every member stores the history. */
+    long getHistoryLimitBytes() {
+        long limitBytes = Long.MAX_VALUE;
+        for (MemberCapacity member : getMembers()) {
+            limitBytes = Math.min(limitBytes, member.getReport().getGroupHistoryBytes());
+        }
+        return limitBytes;
+    }
+
+    /** Returns true if a member has no memory for the log of this or another group. */
+    boolean hasMemberThatRefusesEntries() {
+        return getMembers().stream()
+                .anyMatch(member -> member.getReport().getPressure().getRefusesEntries());
+    }
+
+    /** The chunks in flight occupy the heap of either node, and are copied less often than entries. */
+    long getDownloadWindowBytes(String source) {
+        long windowBytes = Math.min(
+                ledger.getMember(source).getReport().getWindowBytes(),
+                ledger.getReport().getWindowBytes());
+        return 3 * windowBytes;
+    }
+}

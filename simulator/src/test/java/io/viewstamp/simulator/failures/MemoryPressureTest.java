@@ -1,0 +1,304 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Operation;
+import io.viewstamp.client.QuotaExceededException;
+import io.viewstamp.client.RawNamespace;
+import io.viewstamp.client.Transaction;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.CompactRequest;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.StatusRequest;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.simulator.control.ScriptedNode;
+import io.viewstamp.statemachine.NamespaceOptions;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members whose group outgrows them, and requests whose effects are far larger than they are. */
+class MemoryPressureTest extends ScriptedFailureTest {
+    private static final long HEAP_BYTES = 8 << 20;
+    private static final ResourceLimits LIMITS = createLimits(HEAP_BYTES);
+    private static final String VALUE = "x".repeat(20_000);
+
+    private static ResourceLimits createLimits(long heapBytes) {
+        return new ResourceLimits(heapBytes, 1 << 24, 1 << 24, 1000);
+    }
+
+    private long getUsedBytes(String node, String resource) {
+        return cluster
+                .run(node, AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+                .getStatus()
+                .getNodesList()
+                .stream()
+                .filter(status -> status.getName().equals(node))
+                .flatMap(status -> status.getResourcesList().stream())
+                .filter(usage -> usage.getResource().equals(resource))
+                .findFirst()
+                .orElseThrow()
+                .getUsed();
+    }
+
+    private boolean haveEqualCommitNumbers() {
+        return cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList().stream()
+                        .map(member -> member.getCommitNumber())
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
+    private void putValues(String prefix, int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
+            client.put(prefix + index, VALUE);
+        }
+    }
+
+    private void putSmallKeys(int keyCount) {
+        for (int first = 0; first < keyCount; first += 100) {
+            client.await(client.namespace.commitAsync(Transaction.of(IntStream.range(first, first + 100)
+                    .mapToObj(index -> Operation.put("k" + index, ""))
+                    .toArray(Operation[]::new))));
+        }
+    }
+
+    private List<CompletableFuture<CommandResult>> joinShardSets(int setCount, int shardCount) {
+        RawNamespace raw = client.namespace.getRaw();
+        long sessionId = client.await(raw.execute(Command.newBuilder()
+                        .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(60_000))
+                        .build()))
+                .getSession()
+                .getSessionId();
+        return IntStream.range(0, setCount)
+                .mapToObj(index -> raw.execute(Command.newBuilder()
+                        .setJoinShardSet(JoinShardSetRequest.newBuilder()
+                                .setShardSet("set" + index)
+                                .setShardCount(shardCount)
+                                .setSession(SessionRef.newBuilder().setSessionId(sessionId)))
+                        .build()))
+                .toList();
+    }
+
+    private String startClusterWithSmallBackup() {
+        startCluster();
+        cluster.restartWithLimits(LIMITS, List.of(backups.getFirst()));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        return backups.getFirst();
+    }
+
+    private void assertStateStaysWithinHeap(String node) {
+        for (int step = 0; step < 20; step++) {
+            cluster.runForMillis(500);
+            assertThat(getUsedBytes(node, "memory_bytes")).isLessThan(HEAP_BYTES * 85 / 100);
+        }
+    }
+
+    private void runDuringPause(String node, Runnable action) {
+        long endMillis = cluster.getNowMillis() + 15_000;
+        cluster.getNode(node).pause(15_000);
+        cluster.runForMillis(5000);
+        action.run();
+        cluster.runForMillis(endMillis - cluster.getNowMillis());
+    }
+
+    @Test
+    void pausedBackupStaysBehindUntilTheKeysThatDoNotFitAreDeleted() {
+        String backup = startClusterWithSmallBackup();
+        putValues("first", 200);
+        runDuringPause(backup, () -> putValues("second", 250));
+
+        assertStateStaysWithinHeap(backup);
+        client.await(client.namespace.deleteAsync(KeyRange.prefix("second")));
+        cluster.waitUntil("the backup has caught up", this::haveEqualCommitNumbers);
+        cluster.runForMillis(6000);
+        client.put("new", VALUE);
+    }
+
+    @Test
+    void pausedBackupRefusesShortEntriesWhoseEffectsDoNotFit() {
+        String backup = startClusterWithSmallBackup();
+        runDuringPause(backup, () -> joinShardSets(3, 10_000).forEach(client::await));
+
+        assertStateStaysWithinHeap(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningNodeRejectsACheckpointWhoseFileFitsButWhoseStateDoesNot(boolean isWiped) {
+        String backup = startClusterWithSmallBackup();
+        cluster.getNode(backup).kill();
+        cluster.runForMillis(5000);
+        putSmallKeys(90_000);
+        for (int index = 0; index < 40; index++) {
+            client.await(client.namespace.compareAndSetAsync("absent", VALUE.repeat(25), 1));
+            client.await(client.namespace
+                    .getRaw()
+                    .execute(Command.newBuilder()
+                            .setCompact(CompactRequest.newBuilder().setRevision(client.put("k0", "")))
+                            .build()));
+        }
+        cluster.runForMillis(2000);
+        if (isWiped) {
+            cluster.getNode(backup).restartEmpty();
+        } else {
+            cluster.getNode(backup).start();
+        }
+
+        assertStateStaysWithinHeap(backup);
+        assertThat(cluster.getNode(backup).countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED))
+                .isBetween(1, 2);
+    }
+
+    @Test
+    void concurrentJoinsAreRefusedOnceTheirShardsDoNotFit() {
+        startCluster(LIMITS);
+        List<CompletableFuture<CommandResult>> joins = joinShardSets(40, 1000);
+        client.await(joins.getLast().exceptionally(_ -> null));
+
+        assertThat(joins.getFirst()).isCompleted();
+        assertThatThrownBy(joins.getLast()::join).hasCauseInstanceOf(QuotaExceededException.class);
+        assertStateStaysWithinHeap(primary);
+    }
+
+    @Test
+    void transactionWhoseCopiesDoNotFitIsRefused() {
+        startCluster(LIMITS);
+        TxnRequest.Builder txn = TxnRequest.newBuilder();
+        for (int index = 0; index < 45; index++) {
+            client.put("key" + index, VALUE.repeat(5));
+            txn.addSuccessBuilder()
+                    .getPutBuilder()
+                    .setKey(ByteString.copyFromUtf8("key" + index))
+                    .setKeepValue(true);
+        }
+
+        assertThatThrownBy(() -> client.await(client.namespace
+                        .getRaw()
+                        .execute(Command.newBuilder().setTxn(txn).build())))
+                .hasCauseInstanceOf(QuotaExceededException.class)
+                .hasMessageContainingAll("memory_bytes", "required=");
+    }
+
+    @Test
+    void emptyNamespacesAreRefusedBeforeTheyFillTheHeap() {
+        startCluster(createLimits(1 << 20));
+
+        assertThatThrownBy(() -> {
+                    for (int index = 1; index <= 30; index++) {
+                        client.await(client.client
+                                .getAdmin()
+                                .callAsync(AdminRequest.newBuilder()
+                                        .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                                                .setNamespace("empty" + index)
+                                                .setRequestToken(index))
+                                        .build()));
+                        cluster.runForMillis(500);
+                    }
+                })
+                .hasCauseInstanceOf(QuotaExceededException.class);
+    }
+
+    @Test
+    void transferFromANearlyFullNodeCompletesUnderOverwrites() {
+        startCluster(createOptions(NamespaceOptions.DEFAULT, 1 << 20, 1 << 20, 16_384));
+        cluster.restartWithLimits(LIMITS, cluster.getNodeNames());
+        putValues("key", 235);
+        primary = client.findPrimary();
+        ScriptedNode backup = cluster.getNode(primary.equals("n1") ? "n2" : "n1");
+        backup.restartEmpty();
+
+        for (long endMillis = cluster.getNowMillis() + 15_000; cluster.getNowMillis() < endMillis; ) {
+            client.put("key0", VALUE);
+            cluster.runForMillis(10);
+        }
+
+        assertThat(backup.countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_FAILED)).isZero();
+        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList())
+                .allMatch(member -> member.getStatus().equals("normal"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagedListOfAFullNodeCompletesUnderOverwrites(boolean readsFromBackup) {
+        startCluster(LIMITS);
+        putValues("key", 235);
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+        reader.disconnectFrom(readsFromBackup ? List.of(primary) : backups, 60_000);
+        reader.getValue("key0");
+        RangeRequest.Builder range = RangeRequest.newBuilder()
+                .setKey(ByteString.copyFromUtf8("k"))
+                .setRangeEnd(ByteString.copyFromUtf8("l"))
+                .setLimit(1);
+        CompletableFuture<Long> put = client.namespace.putAsync("key0", VALUE);
+
+        for (int index = 0; index < 235; index++) {
+            RangeResponse page = reader.await(reader.namespace
+                            .getRaw()
+                            .call(Request.newBuilder().setRange(range).build()))
+                    .getRange();
+            assertThat(page.getMore()).isEqualTo(index < 234);
+            range.setRevision(index == 0 ? page.getRevision() : range.getRevision())
+                    .setKey(page.getKeyValues(0).getKey().concat(ByteString.copyFrom(new byte[1])));
+            put = put.isDone() ? client.namespace.putAsync("key0", VALUE.substring(16_000)) : put;
+            cluster.runForMillis(20);
+        }
+        client.await(put);
+    }
+
+    /** Release 0.2.0 admitted keys up to 75% of the heap. */
+    @Test
+    void nodeAboveItsLimitServesAndRecovers() {
+        startCluster();
+        putValues("key", 312);
+        cluster.restartWithLimits(LIMITS, cluster.getNodeNames());
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+
+        putValues("key", 312);
+        assertThat(getUsedBytes(primary, "memory_bytes")).isGreaterThan(HEAP_BYTES * 3 / 4);
+        assertThat(client.becomeLeader().isLeader()).isTrue();
+        cluster.getNode(backups.getFirst()).restartEmpty();
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+    }
+
+    @Test
+    void rangeComparisonsCauseACheckpointAlthoughTheirLogIsShort() {
+        startCluster();
+        putSmallKeys(10_000);
+        Compare compare = Compare.newBuilder()
+                .setKey(ByteString.copyFromUtf8("k"))
+                .setRangeEnd(ByteString.copyFromUtf8("l"))
+                .setVersion(1)
+                .build();
+        Transaction txn = new Transaction(TxnRequest.newBuilder()
+                        .addAllCompares(Collections.nCopies(100, compare))
+                        .build())
+                .then(Operation.put("other", ""));
+        assertThat(cluster.getNode(primary).disk.listFiles()).noneMatch(name -> name.startsWith("checkpoint-"));
+
+        for (int index = 0; index < 22; index++) {
+            client.await(client.namespace.commitAsync(txn));
+        }
+        cluster.runForMillis(1000);
+
+        assertThat(cluster.getNode(primary).disk.listFiles()).anyMatch(name -> name.startsWith("checkpoint-"));
+    }
+}

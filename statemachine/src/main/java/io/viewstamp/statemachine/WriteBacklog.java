@@ -1,0 +1,80 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits the writes that a primary has logged and not yet applied. No member has measured their memory, and every read
+ * and compaction waits for their execution, so further writes wait before the log, where they can still be refused.
+ */
+final class WriteBacklog {
+    /** The copies of a smaller value add little to the request that causes them. */
+    static final int MAX_UNTRACKED_VALUE_BYTES = 512;
+
+    /** For small and for large writes each, so that the large ones delay no session or election. */
+    private static final long MAX_BYTES = 8L << 20;
+
+    private static final long MAX_SMALL_WRITE_BYTES = 16 * 1024;
+
+    private static final long MAX_RECORD_COUNT = 1 << 20;
+
+    /** A write that processes at most this many records does not wait for {@link #MAX_RECORD_COUNT}. */
+    private static final long MAX_SHORT_WRITE_RECORD_COUNT = 256;
+
+    private record UnappliedWrite(long opNumber, long bytes, long recordCount, Map<ByteString, Integer> largeValues) {}
+
+    /** @param opNumber of the last write that stores a large value under the key */
+    private record LargestValue(int bytes, long opNumber) {}
+
+    private final ArrayDeque<UnappliedWrite> writes = new ArrayDeque<>();
+    private final Map<ByteString, LargestValue> largestValuesByKey = new HashMap<>();
+    private long smallWriteBytes;
+    private long largeWriteBytes;
+    private long recordCount;
+
+    boolean hasRoom(WriteCost cost) {
+        return (cost.getBytes() <= MAX_SMALL_WRITE_BYTES ? smallWriteBytes : largeWriteBytes) < MAX_BYTES
+                && (cost.getRecordCount() <= MAX_SHORT_WRITE_RECORD_COUNT || recordCount < MAX_RECORD_COUNT);
+    }
+
+    void addWrite(long opNumber, WriteCost cost) {
+        UnappliedWrite write =
+                new UnappliedWrite(opNumber, cost.getBytes(), cost.getRecordCount(), cost.getLargeValues());
+        writes.add(write);
+        countWrite(write, 1);
+        write.largeValues()
+                .forEach((key, bytes) -> largestValuesByKey.merge(
+                        key,
+                        new LargestValue(bytes, opNumber),
+                        (earlier, _) -> new LargestValue(Math.max(earlier.bytes(), bytes), opNumber)));
+    }
+
+    void onApplied(long opNumber) {
+        if (!writes.isEmpty() && writes.element().opNumber() == opNumber) {
+            UnappliedWrite write = writes.remove();
+            countWrite(write, -1);
+            for (ByteString key : write.largeValues().keySet()) {
+                largestValuesByKey.computeIfPresent(key, (_, value) -> value.opNumber() == opNumber ? null : value);
+            }
+        }
+    }
+
+    private void countWrite(UnappliedWrite write, int sign) {
+        if (write.bytes() <= MAX_SMALL_WRITE_BYTES) {
+            smallWriteBytes += sign * write.bytes();
+        } else {
+            largeWriteBytes += sign * write.bytes();
+        }
+        recordCount += sign * write.recordCount();
+    }
+
+    /** Returns the length of the largest value that an unapplied write may store under {@code key}, or 0 if it is small. */
+    int getLargestValueBytes(byte[] key) {
+        LargestValue value =
+                largestValuesByKey.isEmpty() ? null : largestValuesByKey.get(UnsafeByteOperations.unsafeWrap(key));
+        return value == null ? 0 : value.bytes();
+    }
+}

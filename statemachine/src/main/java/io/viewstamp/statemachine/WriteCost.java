@@ -1,0 +1,184 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Estimates, before a write is logged, what its execution takes on every member. A short request can copy values, cache
+ * a result or scan a range, none of which its own size shows. No execution depends on these figures.
+ */
+final class WriteCost {
+    /** Of a log entry and its result in the client table. */
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    /** The records of a range that are read to estimate the size of the others. */
+    private static final int SAMPLE_RECORD_COUNT = 16;
+
+    /** The heap beyond that of the log entry: new records, the history, and the cached result. */
+    private long effectBytes;
+
+    private long resultBytes;
+    private long entryBytes;
+
+    /** In the unit of {@link WorkBudget}. */
+    private long recordCount;
+
+    /** By key, the length of each value above {@link WriteBacklog#MAX_UNTRACKED_VALUE_BYTES} that the write may store. */
+    private Map<ByteString, Integer> largeValues = Map.of();
+
+    private final NamespaceState state;
+    private final WriteBacklog backlog;
+
+    private WriteCost(NamespaceState state, WriteBacklog backlog) {
+        this.state = state;
+        this.backlog = backlog;
+    }
+
+    static WriteCost estimateKeyWrite(KeyWrite write, NamespaceState state, WriteBacklog backlog) {
+        WriteCost cost = new WriteCost(state, backlog);
+        cost.entryBytes = write.entry().length;
+        cost.addPut(write.key(), write.value().size(), false, write.isConditional());
+        return cost;
+    }
+
+    /** @param growthBytes the state that the command adds, if it is not an operation on keys */
+    static WriteCost estimateCommand(Command command, long growthBytes, NamespaceState state, WriteBacklog backlog) {
+        WriteCost cost = new WriteCost(state, backlog);
+        cost.entryBytes = command.getSerializedSize();
+        switch (command.getBodyCase()) {
+            case PUT -> cost.addPut(command.getPut());
+            case DELETE_RANGE -> cost.addDeletion(command.getDeleteRange());
+            case TXN -> cost.addTransaction(command.getTxn());
+            default -> cost.effectBytes = growthBytes;
+        }
+        return cost;
+    }
+
+    long getBytes() {
+        long maxResultBytes = (long) state.settings.getMaxResponseBytes() + ResponseLimit.RESERVE_BYTES;
+        return ENTRY_OVERHEAD_BYTES + Math.max(entryBytes, effectBytes) + Math.min(resultBytes, maxResultBytes);
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    Map<ByteString, Integer> getLargeValues() {
+        return largeValues;
+    }
+
+    /** Only one branch runs, so each figure is that of the branch in which it is higher. */
+    private void addTransaction(TxnRequest txn) {
+        for (Compare compare : txn.getComparesList()) {
+            if (!compare.getRangeEnd().isEmpty()) {
+                recordCount += state.keys.tree.countRecords(KeyRange.of(compare.getKey(), compare.getRangeEnd()));
+            }
+        }
+        WriteCost success = estimateBranch(txn.getSuccessList());
+        WriteCost failure = estimateBranch(txn.getFailureList());
+        effectBytes += Math.max(success.effectBytes, failure.effectBytes);
+        resultBytes += Math.max(success.resultBytes, failure.resultBytes);
+        recordCount += Math.max(success.recordCount, failure.recordCount);
+        success.largeValues.forEach(this::addLargeValue);
+        failure.largeValues.forEach(this::addLargeValue);
+        // The primary keeps the parsed request until it is applied.
+        effectBytes += (long) HeapSizes.PARSED_OPERATION_BYTES
+                * (txn.getComparesCount() + txn.getSuccessCount() + txn.getFailureCount());
+    }
+
+    private WriteCost estimateBranch(List<TxnOperation> operations) {
+        WriteCost cost = new WriteCost(state, backlog);
+        for (TxnOperation operation : operations) {
+            switch (operation.getBodyCase()) {
+                case PUT -> cost.addPut(operation.getPut());
+                case DELETE_RANGE -> cost.addDeletion(operation.getDeleteRange());
+                case RANGE -> cost.addRead(operation.getRange());
+                case TXN -> cost.addTransaction(operation.getTxn());
+                case BODY_NOT_SET -> {}
+            }
+        }
+        return cost;
+    }
+
+    private void addPut(PutRequest put) {
+        addPut(put.getKey().toByteArray(), put.getValue().size(), put.getKeepValue(), put.getReturnPrevious());
+    }
+
+    private void addPut(byte[] key, int valueBytes, boolean keepsValue, boolean returnsPrevious) {
+        int previousLength = estimateRecordLength(key);
+        int length = Math.max(previousLength, Records.HEADER_BYTES + key.length + valueBytes);
+        // A kept value is copied into the new record and into the history, while a snapshot may retain the original.
+        effectBytes += (keepsValue ? 2L : 1L) * HeapSizes.estimateRecord(length, false);
+        resultBytes += returnsPrevious ? previousLength : 0;
+        if (valueBytes > WriteBacklog.MAX_UNTRACKED_VALUE_BYTES) {
+            addLargeValue(UnsafeByteOperations.unsafeWrap(key), valueBytes);
+        }
+    }
+
+    private void addLargeValue(ByteString key, int valueBytes) {
+        if (largeValues.isEmpty()) {
+            largeValues = new HashMap<>();
+        }
+        largeValues.merge(key, valueBytes, Math::max);
+    }
+
+    /** An earlier write that is not applied yet may enlarge the record. */
+    private int estimateRecordLength(byte[] key) {
+        byte[] record = state.keys.tree.get(key);
+        return Math.max(record == null ? 0 : record.length, backlog.getLargestValueBytes(key));
+    }
+
+    private void addDeletion(DeleteRangeRequest deletion) {
+        KeyRange range = KeyRange.of(deletion.getKey(), deletion.getRangeEnd());
+        int count = state.keys.tree.countRecords(range);
+        recordCount += count;
+        resultBytes += deletion.getReturnPrevious() ? estimatePageBytes(range, count, true) : 0;
+    }
+
+    private void addRead(RangeRequest read) {
+        KeyRange range = KeyRange.of(read.getKey(), read.getRangeEnd());
+        int count = state.keys.tree.countRecords(range);
+        long returnedCount = read.getLimit() > 0 ? Math.min(count, read.getLimit()) : count;
+        boolean isFiltered = (read.getMinModRevision()
+                        | read.getMaxModRevision()
+                        | read.getMinCreateRevision()
+                        | read.getMaxCreateRevision())
+                != 0;
+        if (read.getRevision() != 0) {
+            recordCount += state.keys.history.getChangeCount();
+            resultBytes += state.keys.history.getBytesFrom(state.keys.history.findRevision(read.getRevision()));
+        }
+        if (!read.getCountOnly()) {
+            recordCount += isFiltered || read.getSortTarget() != RangeRequest.SortTarget.KEY ? count : returnedCount;
+            resultBytes += estimatePageBytes(range, returnedCount, !read.getKeysOnly());
+        }
+    }
+
+    private long estimatePageBytes(KeyRange range, long returnedCount, boolean withValues) {
+        if (range.isSingleKey) {
+            return withValues ? estimateRecordLength(range.start) : Records.HEADER_BYTES + range.start.length;
+        }
+        KeyTree.Cursor records = state.keys.tree.openCursor(range, false);
+        long recordBytes = 0;
+        for (int index = 0; index < SAMPLE_RECORD_COUNT; index++) {
+            byte[] record = records.pollRecord();
+            if (record == null) {
+                return returnedCount * recordBytes;
+            }
+            recordBytes = Math.max(recordBytes, ResponseLimit.getResponseBytes(record, withValues));
+        }
+        long meanBytes = withValues ? state.keys.getStoredBytes() / state.keys.tree.getRecordCount() : 0;
+        return returnedCount * Math.max(recordBytes, meanBytes);
+    }
+}

@@ -1,0 +1,53 @@
+package io.viewstamp.statemachine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Response;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ResultEvictorTest {
+    private final TestGroup group = TestGroup.createActive();
+    private final long clientId = group.execute(Requests.registerClient()).getClientId();
+
+    private Response deleteWithPreviousValue() {
+        Command.Builder deletion = Requests.delete("key", "");
+        deletion.getDeleteRangeBuilder().setReturnPrevious(true);
+        return group.call(Requests.writeNumbered(clientId, 1, 1, deletion));
+    }
+
+    @BeforeEach
+    void putLargeValue() {
+        group.execute(Requests.put("key", "x".repeat(1_000_000)));
+    }
+
+    @Test
+    void resultStaysWhileMemorySuffices() {
+        Response first = deleteWithPreviousValue();
+        group.advanceTime(60_000);
+
+        assertThat(deleteWithPreviousValue()).isEqualTo(first);
+    }
+
+    @Test
+    void idleClientLosesItsResultOnAFullNodeButNeverExecutesTwice() throws IOException {
+        deleteWithPreviousValue();
+        group.execute(Requests.put("key", "later"));
+        group.freeBytes = 0;
+        group.advanceTime(15_000);
+        assertThat(group.backup.getStateBytes()).isGreaterThan(1_000_000);
+        group.advanceTime(16_000);
+
+        assertThat(group.backup.getStateBytes()).isLessThan(10_000);
+        assertThat(deleteWithPreviousValue().getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+        assertThat(group.call(Requests.writeNumbered(clientId, 2, 1, Requests.delete("key", "")))
+                        .getWrite()
+                        .getDeleteRange()
+                        .getDeletedCount())
+                .isOne();
+        group.restoreBackup();
+    }
+}
