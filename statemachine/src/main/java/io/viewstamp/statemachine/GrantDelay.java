@@ -4,6 +4,7 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
 import java.util.Collection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ final class GrantDelay {
 
     /** Returns the milliseconds for which a client may rely on the grants and ephemeral keys of a sealed state. */
     static long computeAfterSeal(NamespaceState state) {
-        long delayMillis = state.elections.getLongestGrantTtlMillis();
+        long delayMillis = Math.max(state.elections.getLongestGrantTtlMillis(), computeForLongLocks(state));
         for (Session session : state.sessions.getSessions()) {
             if (!state.keys.getSessionKeys(session.id).isEmpty()) {
                 delayMillis = Math.max(delayMillis, session.getLockWaitMillis());
@@ -45,8 +46,24 @@ final class GrantDelay {
     /** Returns the same for a state whose later entries are unknown, in which any session may have acquired a lock. */
     static long computeWithoutSeal(NamespaceState state) {
         long delayMillis = Math.max(Limits.MAX_CANDIDATE_TTL_MILLIS, state.sessions.getLongestLockWaitMillis());
+        delayMillis = Math.max(delayMillis, computeForLongLocks(state));
         Hold hold = findActivationHold(state);
         return hold == null ? delayMillis : Math.max(delayMillis, hold.durationMillis);
+    }
+
+    /** A long TTL usually expires data, and counts in full only if one of the session's keys is known to be a lock. */
+    private static long computeForLongLocks(NamespaceState state) {
+        return !state.sessions.hasLongSessions()
+                ? 0
+                : state.keys
+                        .lockKeys
+                        .getSessionIds()
+                        .longStream()
+                        .mapToObj(sessionId -> state.sessions.findSession(sessionId, 0))
+                        .filter(Objects::nonNull)
+                        .mapToLong(session -> Math.min(session.ttlMillis, RequestValidator.MAX_GRANT_DELAY_MILLIS))
+                        .max()
+                        .orElse(0);
     }
 
     /** Holds are ordered by op-number, and none precedes the activation. */

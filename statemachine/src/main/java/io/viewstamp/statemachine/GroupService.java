@@ -102,6 +102,9 @@ public interface GroupService {
     /** Returns this replica's non-ephemeral keys from {@code fromKey} on, for forced recovery. Empty at the end. */
     List<KeyValue> exportKeys(ByteString fromKey, int maxBytes);
 
+    /** Frees the keys below {@code endKey} of a private copy, which may then only be exported. Returns their heap bytes. */
+    long discardKeysBefore(ByteString endKey);
+
     /** Returns the heap that superseded versions and events use. */
     long getHistoryBytes();
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -21,6 +22,7 @@ final class KeyStore {
     final History history = new History(tree);
     final DeletionSummary deletions = new DeletionSummary();
     final QueueIndex queues = new QueueIndex(tree);
+    final LockKeys lockKeys = new LockKeys();
     final HistoryIndex historyIndex = new HistoryIndex(history);
 
     /** Never frozen. */
@@ -148,6 +150,19 @@ final class KeyStore {
         return keys.isEmpty();
     }
 
+    /** Removes records without a revision or history, and returns their heap bytes. */
+    long discardRecordsBefore(ByteString endKey) {
+        List<byte[]> records = new ArrayList<>();
+        tree.scan(
+                KeyRange.startingAt(ByteString.EMPTY),
+                false,
+                record -> ByteString.unsignedLexicographicalComparator().compare(Records.getKey(record), endKey) < 0
+                        && records.add(record));
+        long previousBytes = heapBytes;
+        records.forEach(this::removeRecord);
+        return previousBytes - heapBytes;
+    }
+
     private void removeRecord(byte[] record) {
         tree.remove(Records.copyKey(record));
         updateIndexes(record, null);
@@ -160,6 +175,7 @@ final class KeyStore {
             long sessionId = Records.getSessionId(removed);
             if (sessionId != 0) {
                 queues.removeEphemeralRecord(removed);
+                lockKeys.removeEphemeralRecord(removed);
                 TreeSet<ByteString> keys = sessionKeys.get(sessionId);
                 keys.remove(Records.getKey(removed));
                 if (keys.isEmpty()) {
@@ -173,6 +189,7 @@ final class KeyStore {
             long sessionId = Records.getSessionId(added);
             if (sessionId != 0) {
                 queues.addEphemeralRecord(added);
+                lockKeys.addEphemeralRecord(added);
                 sessionKeys
                         .computeIfAbsent(sessionId, _ -> new TreeSet<>(ByteString.unsignedLexicographicalComparator()))
                         .add(Records.getKey(added));

@@ -259,6 +259,11 @@ public final class NamespaceService implements GroupService {
     }
 
     @Override
+    public long discardKeysBefore(ByteString endKey) {
+        return state.keys.discardRecordsBefore(endKey);
+    }
+
+    @Override
     public List<KeyValue> exportKeys(ByteString fromKey, int maxBytes) {
         List<KeyValue> keyValues = new ArrayList<>();
         long[] exportedBytes = {0};

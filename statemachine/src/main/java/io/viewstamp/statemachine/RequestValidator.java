@@ -27,7 +27,7 @@ final class RequestValidator {
     /** The limit of etcd. */
     private static final long MAX_SESSION_TTL_MILLIS = 9_000_000_000_000L;
 
-    private static final long MAX_GRANT_DELAY_MILLIS = 24 * 60 * 60 * 1000;
+    static final long MAX_GRANT_DELAY_MILLIS = 24 * 60 * 60 * 1000;
     private static final long MAX_START_REVISION = Long.MAX_VALUE / 2;
 
     /** Comparisons and operations of all branches together; a flat transaction within its limits cannot exceed it. */

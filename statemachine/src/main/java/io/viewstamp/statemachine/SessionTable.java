@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.format.LateSessions;
@@ -25,6 +26,7 @@ final class SessionTable {
     private final TreeMap<Long, Integer> sessionCountsByLockWait = new TreeMap<>();
 
     private int idleSessionCount;
+    private int longSessionCount;
     long nextSessionId = 1;
 
     /** A lower bound of the total time for which primaries have served. */
@@ -92,6 +94,12 @@ final class SessionTable {
         }
         orderedSessions.addLast(added);
         sessionCountsByLockWait.merge(added.getLockWaitMillis(), 1, Integer::sum);
+        longSessionCount += added.ttlMillis > Limits.MAX_LOCK_TTL_MILLIS ? 1 : 0;
+    }
+
+    /** Returns true if a TTL exceeds {@link Limits#MAX_LOCK_TTL_MILLIS}. */
+    boolean hasLongSessions() {
+        return longSessionCount > 0;
     }
 
     long getLongestLockWaitMillis() {
@@ -102,6 +110,7 @@ final class SessionTable {
         clearIdle(session);
         sessions.remove(session.id);
         orderedSessions.markEnded(session);
+        longSessionCount -= session.ttlMillis > Limits.MAX_LOCK_TTL_MILLIS ? 1 : 0;
         sessionCountsByLockWait.computeIfPresent(
                 session.getLockWaitMillis(), (_, count) -> count == 1 ? null : count - 1);
     }

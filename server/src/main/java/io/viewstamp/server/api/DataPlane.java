@@ -6,6 +6,7 @@ import io.viewstamp.replication.Configuration;
 import io.viewstamp.replication.ReplicaReport;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's connections, replicas and storage, as the {@link ControlPlane} uses them. Methods are called on the
@@ -48,6 +49,9 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
 
     /** Sets the route for redirects; a local replica's later epoch or view overrides it. */
     void setRoute(Route route);
+
+    /** Refuses clients' requests to the local replica with UNAVAILABLE and {@code reason}; null ends that. */
+    void setSuspension(long groupId, @Nullable String reason);
 
     /** Starts a learner, or converts a retiring or retired replica. Otherwise does nothing for a hosted group. */
     void startLearner(long groupId, Configuration configuration);

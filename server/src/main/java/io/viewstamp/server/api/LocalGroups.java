@@ -1,5 +1,6 @@
 package io.viewstamp.server.api;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.replication.Configuration;
@@ -23,6 +24,15 @@ public interface LocalGroups {
      * them may have been acknowledged. Passes null if the node runs no replica of the group.
      */
     void copyState(long groupId, Consumer<@Nullable GroupService> callback);
+
+    /**
+     * Digests the longest suffix of the entries from {@code firstOpNumber} to {@code lastOpNumber} that the local replica
+     * holds in memory. Passes null if it does not hold the last one.
+     */
+    void digestLog(long groupId, long firstOpNumber, long lastOpNumber, Consumer<@Nullable LogDigest> callback);
+
+    /** The SHA-256 digest of consecutive log entries. */
+    record LogDigest(long firstOpNumber, ByteString digest) {}
 
     /** Stops the replica and deletes its data. From now on requests to the group fail with NAMESPACE_NOT_FOUND. */
     void deleteGroup(long groupId);

@@ -204,6 +204,10 @@ public final class MemoryLedger {
         return null;
     }
 
+    public synchronized void shrinkCopy(long copyId, long freedBytes) {
+        copyBytesById.computeIfPresent(copyId, (_, bytes) -> Math.max(0, bytes - freedBytes));
+    }
+
     public synchronized void releaseCopy(long copyId) {
         copyBytesById.remove(copyId);
     }

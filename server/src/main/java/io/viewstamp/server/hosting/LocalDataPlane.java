@@ -10,6 +10,7 @@ import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.admission.RequestLimit;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.api.LocalGroups.LogDigest;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
@@ -311,6 +312,22 @@ public final class LocalDataPlane implements DataPlane {
                 StateCopy.start(group, owner.getContext().blockingExecutor(), respond);
             }
         });
+    }
+
+    @Override
+    public void digestLog(long groupId, long firstOpNumber, long lastOpNumber, Consumer<@Nullable LogDigest> callback) {
+        postToOwner(groupId, owner -> {
+            HostedGroup group = owner.findGroup(groupId);
+            LogDigest digest = group == null || !group.isRunning()
+                    ? null
+                    : LogDigests.compute(group.getReplica(), firstOpNumber, lastOpNumber);
+            owner.getLoop().post(controlLoop, () -> callback.accept(digest));
+        });
+    }
+
+    @Override
+    public void setSuspension(long groupId, @Nullable String reason) {
+        context.routes().setSuspension(groupId, reason);
     }
 
     @Override

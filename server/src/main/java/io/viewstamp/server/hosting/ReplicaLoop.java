@@ -298,6 +298,11 @@ public final class ReplicaLoop {
 
     public void onRequest(ClientRequest request, int weight, long arrivalNanos, RequestSource source) {
         long groupId = request.groupId();
+        String suspension = context.routes().findSuspension(groupId);
+        if (suspension != null && !source.isNode() && !GroupService.isStreamControl(request)) {
+            source.send(Failures.createFailure(request.id(), FailureCode.UNAVAILABLE, suspension));
+            return;
+        }
         GroupCaller caller = source.getCallers().get(groupId);
         if (caller == null) {
             HostedGroup group = groups.get(groupId);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class RouteTable {
     private final Map<Long, Route> routes = new ConcurrentHashMap<>();
     private final Set<Long> deletedGroupIds = ConcurrentHashMap.newKeySet();
+    private final Map<Long, String> suspensionReasons = new ConcurrentHashMap<>();
 
     private final Transport transport;
 
@@ -27,6 +28,15 @@ public final class RouteTable {
     void markDeleted(long groupId) {
         deletedGroupIds.add(groupId);
         routes.remove(groupId);
+    }
+
+    void setSuspension(long groupId, @Nullable String reason) {
+        suspensionReasons.compute(groupId, (_, _) -> reason);
+    }
+
+    @Nullable
+    String findSuspension(long groupId) {
+        return suspensionReasons.isEmpty() ? null : suspensionReasons.get(groupId);
     }
 
     public boolean isDeleted(long groupId) {
