@@ -104,7 +104,7 @@ class MemoryBudgetTest extends ScriptedFailureTest {
         cluster.runForMillis(2000);
         cluster.getNode(backup).start();
         cluster.runForMillis(20_000);
-        assertThat(getUsedBytes(backup, "memory_bytes")).isLessThan(HEAP_BYTES * 80 / 100);
+        assertThat(getUsedBytes(backup, "memory_bytes")).isLessThan(LIMITS.heapBytes() * 80 / 100);
 
         client.await(client.namespace.deleteAsync(KeyRange.prefix("key")));
         cluster.waitUntil("the backup has caught up", () -> getUsedBytes(backup, "memory_bytes") < HEAP_BYTES / 10);
