@@ -9,6 +9,8 @@ import io.viewstamp.client.Watch;
 import io.viewstamp.etcd.BufferBudget.Reservation;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;
@@ -137,10 +139,7 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
             return;
         }
         Reservation reservation = call.createReservation();
-        if (!reservation.tryResize(EtcdWatch.estimateSizeBytes(request))) {
-            rejectWatch(reservation.describeRefusal());
-            return;
-        }
+
         long id = request.getWatchId();
         if (id == 0) {
             do {
@@ -148,14 +147,25 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
             } while (watches.containsKey(id));
         }
         EtcdWatch watch = new EtcdWatch(this, id, request, reservation);
+        if (watches.size() >= MAX_WATCH_COUNT) {
+            refuseWatch(watch, "the stream has its limit of " + MAX_WATCH_COUNT + " watches");
+            return;
+        }
+        if (!reservation.tryResize(EtcdWatch.estimateSizeBytes(request))) {
+            refuseWatch(watch, reservation.describeRefusal());
+            return;
+        }
         watches.put(id, watch);
         Futures.onCompletion(watch.open(), _ -> finishRequest(), error -> {
             watches.remove(watch.getId());
             watch.close();
             switch (error) {
-                case CompactedException compacted -> reportCompaction(watch, compacted.getFailure());
+                case CompactedException compacted -> endNewWatch(watch, compacted.getCompactRevision(), "");
                 case InvalidArgumentException invalid ->
                     rejectWatch(invalid.getFailure().getMessage());
+                case ViewstampException refusal
+                when isShortage(refusal.getFailure()) ->
+                    refuseWatch(watch, refusal.getFailure().getMessage());
                 default -> failCall(error);
             }
         });
@@ -170,7 +180,19 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
         if (request.getWatchId() != 0 && watches.containsKey(request.getWatchId())) {
             return "mvcc: duplicate watch ID provided on the WatchStream";
         }
-        return watches.size() < MAX_WATCH_COUNT ? null : "the stream has its limit of " + MAX_WATCH_COUNT + " watches";
+        return null;
+    }
+
+    private static boolean isShortage(Failure failure) {
+        return failure.getCode() == FailureCode.LIMIT_EXCEEDED || ResourceBudget.isRefusal(failure.getMessage());
+    }
+
+    /**
+     * Ends a valid watch for which the node has no room. python-etcd3 overlooks the response of {@link #rejectWatch}, and
+     * npm's etcd3 creates no further watch after it, but all clients report a compaction.
+     */
+    private void refuseWatch(EtcdWatch watch, String reason) {
+        endNewWatch(watch, 0, reason);
     }
 
     private void rejectWatch(String reason) {
@@ -185,15 +207,15 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     }
 
     /** Clients expect a watch of compacted history to be created first. */
-    private void reportCompaction(EtcdWatch watch, Failure failure) {
+    private void endNewWatch(EtcdWatch watch, long minCompactRevision, String reason) {
         long id = watch.getId();
         continueWith(keyspace.fetchInfo(), info -> {
-            sendResponse(createResponse(id, watch.computeCreatedRevision(info.getRevision()))
-                    .setCreated(true)
-                    .build());
+            long createdRevision = watch.computeCreatedRevision(info.getRevision());
+            sendResponse(createResponse(id, createdRevision).setCreated(true).build());
             sendResponse(createResponse(id, 0)
                     .setCanceled(true)
-                    .setCompactRevision(failure.getCompactRevision())
+                    .setCompactRevision(Math.max(minCompactRevision, createdRevision + 1))
+                    .setCancelReason(reason)
                     .build());
             finishRequest();
         });

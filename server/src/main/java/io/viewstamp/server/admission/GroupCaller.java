@@ -1,7 +1,6 @@
 package io.viewstamp.server.admission;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.Caller;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The open requests and streams of one connection to one group. A response to any other id is discarded. */
 public final class GroupCaller implements Caller {
-    private static final int MAX_STREAM_COUNT = 16_384;
-    /** Applies to streams of grants, because a session without one would hold elections that it does not know of. */
-    private static final int MAX_TOTAL_STREAM_COUNT = 8 * MAX_STREAM_COUNT;
 
     /** A shorter delay changes nothing in the client. */
     private static final long MIN_REPORTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -77,13 +73,7 @@ public final class GroupCaller implements Caller {
     @Nullable
     public OpenRequest tryOpen(ClientRequest request, int weight, long arrivalNanos) {
         boolean stream = GroupService.opensStream(request);
-        int maxStreamCount =
-                request.getBodyCase() == Request.BodyCase.WATCH_GRANTS ? MAX_TOTAL_STREAM_COUNT : MAX_STREAM_COUNT;
-        if (stream && streamCount >= maxStreamCount) {
-            source.send(Failures.createOverloaded(
-                    request.id(), "the connection has its limit of " + maxStreamCount + " streams"));
-            return null;
-        }
+
         if (!limit.hasCapacity(source.hasManyClients() ? 0 : openWeight, GroupService.hasPriority(request))
                 && !source.isNode()) {
             source.send(Failures.createOverloaded(request.id(), limit.describeRefusal()));

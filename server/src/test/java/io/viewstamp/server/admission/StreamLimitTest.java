@@ -10,14 +10,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StreamLimitTest {
+    /** All etcd clients of an event loop share one connection. */
     @Test
-    void connectionWithItsLimitOfWatchesOpensAStreamOfGrants() {
+    void connectionHasNoLimitOfStreamsBesideThatOfTheNamespace() {
         TestSource source = new TestSource(new TestLoop(), new RequestLimit(1 << 20).createGroupShare());
         Request.Builder watch = Request.newBuilder().setWatch(WatchRequest.getDefaultInstance());
         assertThat(Stream.generate(() -> source.tryOpen(watch, 1))
-                        .takeWhile(Objects::nonNull)
+                        .limit(150_000)
+                        .filter(Objects::nonNull)
                         .count())
-                .isEqualTo(16_384);
+                .isEqualTo(150_000);
 
         assertThat(source.tryOpen(Request.newBuilder().setWatchGrants(WatchGrantsRequest.getDefaultInstance()), 1))
                 .isNotNull();

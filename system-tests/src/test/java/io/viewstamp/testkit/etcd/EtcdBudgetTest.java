@@ -299,6 +299,9 @@ class EtcdBudgetTest {
             response = stream.takeResponse();
         } while (!response.getCanceled());
         assertThat(response.getCancelReason()).contains(BUFFER_REFUSAL);
+        assertThat(response.getCompactRevision())
+                .as("the only end that python-etcd3 reports")
+                .isPositive();
 
         CompletableFuture<Status> last = null;
         for (int index = 0; index < 1000; index++) {

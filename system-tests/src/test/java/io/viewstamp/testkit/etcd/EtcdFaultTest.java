@@ -143,6 +143,9 @@ class EtcdFaultTest {
             assertThat(stream.takeResponse().getCreated()).isTrue();
 
             isolateBackup();
+            // By the end of this call the backup has ended its streams.
+            assertThatThrownBy(() -> client.call(EtcdMethods.LEASE_LEASES, Etcd.NoFields.getDefaultInstance()))
+                    .hasMessageContaining("no leader");
             waitForCompaction(revision + 1);
             cluster.getProxy().heal();
 
