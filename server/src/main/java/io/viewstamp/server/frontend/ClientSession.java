@@ -68,6 +68,7 @@ public final class ClientSession implements ChannelListener {
     private final List<Runnable> withheldCredits = new ArrayList<>(0);
 
     private final AtomicLong requestCount = new AtomicLong();
+    private final UploadProgress upload = new UploadProgress();
     private int controlWeight;
 
     /** The connection has carried more than pings and look-ups. */
@@ -102,7 +103,15 @@ public final class ClientSession implements ChannelListener {
     }
 
     @Override
+    public void onPartialFrame() {
+        if (featureLevel >= 3 && upload.pollNotice(loop.getNanoTime()) && responses.isWritable()) {
+            send(UploadProgress.NOTICE);
+        }
+    }
+
+    @Override
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
+        upload.onFrameEnded();
         ClientRequest flatRequest = ClientRequest.tryDecodeFlat(buffer, offset, length);
         if (flatRequest != null) {
             onRequest(flatRequest, length, length);
