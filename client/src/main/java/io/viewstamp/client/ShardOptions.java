@@ -18,6 +18,7 @@ public final class ShardOptions {
     private Duration releaseTimeout = Duration.ofMillis(Limits.DEFAULT_RELEASE_TIMEOUT_MILLIS);
     private boolean parallelCallbacks = true;
     private boolean resizeAccepted = true;
+    private boolean forcedRelease = true;
 
     private ShardOptions() {}
 
@@ -61,6 +62,14 @@ public final class ShardOptions {
         return copyWith(copy -> copy.releaseTimeout = timeout);
     }
 
+    /**
+     * Sets whether a shard moves at the release timeout although its callback still runs. Turn it off only for a listener
+     * that ends the work itself at a timeout; the set then merely reports the shard as stuck. Default: true.
+     */
+    public ShardOptions withForcedRelease(boolean forced) {
+        return copyWith(copy -> copy.forcedRelease = forced);
+    }
+
     /** Sets whether callbacks for different shards may run at the same time. Default: true. */
     public ShardOptions withParallelCallbacks(boolean parallel) {
         return copyWith(copy -> copy.parallelCallbacks = parallel);
@@ -91,6 +100,10 @@ public final class ShardOptions {
         return releaseTimeout;
     }
 
+    public boolean hasForcedRelease() {
+        return forcedRelease;
+    }
+
     public boolean hasParallelCallbacks() {
         return parallelCallbacks;
     }
@@ -108,6 +121,7 @@ public final class ShardOptions {
         copy.releaseTimeout = releaseTimeout;
         copy.parallelCallbacks = parallelCallbacks;
         copy.resizeAccepted = resizeAccepted;
+        copy.forcedRelease = forcedRelease;
         change.accept(copy);
         return copy;
     }

@@ -32,7 +32,7 @@ public record ShardSetStatus(long revision, int shardCount, List<Worker> workers
     public enum ShardState {
         OWNED,
         RELEASING,
-        /** Releasing for longer than the release timeout. */
+        /** Releasing 5 s after the release timeout. */
         STUCK,
         /** No worker has capacity for it, or the first joins are being batched. */
         UNOWNED,

@@ -190,4 +190,17 @@ class ShardCallbackTest extends ScriptedTest {
                 .hasMessageContaining("onReleased");
         assertThat(a.takeWrites()).isEmpty();
     }
+
+    @Test
+    void withoutForcedReleaseAShardMovesOnlyAfterItsCallback() {
+        Member member = joinSet(
+                "w", PARALLEL.withForcedRelease(false).withReleaseTimeout(Duration.ofSeconds(2)), listener, 10, 0);
+        executor.deferNextTask();
+        member.grants().respond(createGrant("s/0", 10, true));
+        loop.pauseMillis(2200);
+        assertThat(takeResignations()).isEmpty();
+
+        executor.runDeferredTask();
+        assertThat(takeResignations()).containsExactly("s/0");
+    }
 }

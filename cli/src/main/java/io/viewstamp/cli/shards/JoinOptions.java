@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 
 /** The options of "shards join". */
 final class JoinOptions {
-    /** The client gives a shard up this long after the watchdog has killed a COMMAND that did not release it. */
+    /** Keeps the set from reporting a shard as stuck while the COMMAND that did not release it is being killed. */
     private static final Duration KILL_DURATION = Duration.ofSeconds(1);
 
     @Option(names = "--shards", required = true, paramLabel = "N", description = "The set's shard count.")
@@ -67,6 +67,8 @@ final class JoinOptions {
         ShardOptions options = ShardOptions.defaults()
                 .withWeight(checkRange("--weight", weight, 1, Limits.MAX_WORKER_WEIGHT))
                 .withRejoinTimeout(rejoinTimeout)
+                // A shard moves only once COMMAND has answered or ended. After a pause, any timer could precede that.
+                .withForcedRelease(false)
                 .withReleaseTimeout(releaseTimeout.plus(KILL_DURATION));
         if (instanceId != null) {
             checkRange("--instance-id length", instanceId.length(), 1, Limits.MAX_INSTANCE_ID_CHARS);

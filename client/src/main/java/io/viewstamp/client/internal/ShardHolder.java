@@ -251,6 +251,9 @@ final class ShardHolder implements DefaultLeadership.Holder {
                 return;
             }
             if (listenerState.callbacks.hasStarted(Objects.requireNonNull(latestTask))) {
+                if (!membership.getOptions().hasForcedRelease()) {
+                    return;
+                }
                 fault = SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
             }
         }
