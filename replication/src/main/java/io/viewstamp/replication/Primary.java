@@ -304,6 +304,8 @@ final class Primary implements Role {
             epochEnding = true;
             state.append(LogEntries.createReconfiguration(request.buildConfiguration(caughtUpBackups)));
             context.host.onEvent(ProtocolEvent.RECONFIGURATION_PROPOSED);
+        } else if (request.isLearnerReportExpected()) {
+            request.appendBarrier();
         }
     }
 

@@ -102,9 +102,18 @@ final class ReconfigurationRequest {
                 && learners.values().stream().allMatch(LearnerLag::isCaughtUp);
     }
 
-    /** A learner reports only between its syncs, so a barrier that needed long on the members' disks allows it more time. */
+    /** Returns true if every learner has reported a moment ago, or since the barrier was appended. */
     boolean areLearnersResponsive() {
-        long periodMillis = Math.max(Timeouts.MAX_RETRY_MILLIS, context.clock.getMillisSince(barrierMillis) / 2);
+        return haveLearnersReportedWithin(
+                Math.max(Timeouts.MAX_RETRY_MILLIS, context.clock.getMillisSince(barrierMillis) - 1));
+    }
+
+    /** A learner reports only between its syncs, which may take as long as those of the barrier. */
+    boolean isLearnerReportExpected() {
+        return haveLearnersReportedWithin(4 * context.clock.getMillisSince(barrierMillis));
+    }
+
+    private boolean haveLearnersReportedWithin(long periodMillis) {
         return learners.values().stream().allMatch(learner -> learner.hasReportedWithin(periodMillis));
     }
 
