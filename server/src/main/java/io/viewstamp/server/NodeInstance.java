@@ -97,6 +97,7 @@ public final class NodeInstance {
                 options.bulkBytesPerSecond());
         transport = new Transport(settings, runtime, new Dispatcher(), supervisor::onInternalError);
         transport.setRunId(storage.getRunId());
+        transport.getWitnessTable().setObserver(observer);
         context = new HostingContext(
                 identity.name(),
                 options,

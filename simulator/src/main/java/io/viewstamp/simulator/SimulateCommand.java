@@ -42,6 +42,12 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Make half of the faults this one: ${COMPLETION-CANDIDATES}.")
     private @Nullable Fault focusedFault;
 
+    @Option(
+            names = "--phase",
+            paramLabel = "PHASE",
+            description = "Run this optional phase in every seed: ${COMPLETION-CANDIDATES}.")
+    private @Nullable OptionalPhase forcedPhase;
+
     @Option(names = "--trace", description = "Print faults, replica transitions, log messages and client results.")
     private boolean trace;
 
@@ -97,7 +103,7 @@ final class SimulateCommand implements Callable<Integer> {
                 index < runCount && summary.getFailureCount() < maxFailureCount;
                 index = nextRunIndex.getAndIncrement()) {
             Simulation.Result result = Simulation.runSeed(
-                    firstSeed + index, focusedFault, trace ? (json ? System.err : System.out) : null);
+                    firstSeed + index, focusedFault, forcedPhase, trace ? (json ? System.err : System.out) : null);
             summary.addResult(result);
             if (result.failure() != null) {
                 printFailure(result, result.failure());

@@ -6,6 +6,7 @@ import io.viewstamp.simulator.cluster.Cluster;
 import io.viewstamp.simulator.cluster.FaultInjector;
 import io.viewstamp.simulator.cluster.FaultInjector.Fault;
 import io.viewstamp.simulator.cluster.ReplicaMonitor;
+import io.viewstamp.simulator.cluster.SlowDevices;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;
@@ -29,16 +30,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
     private static final long PROGRESS_TIMEOUT_NANOS = 40 * Scheduler.SECOND;
+    private static final long SLOW_PROGRESS_TIMEOUT_NANOS = 90 * Scheduler.SECOND;
     private static final long MAX_RETRANSMISSION_NANOS = 7 * Scheduler.SECOND;
 
-    /** Three times the longest postponement of an expiry, toward which pauses and view changes count only in part. */
-    private static final long BACKLOG_NANOS = 180 * Scheduler.SECOND;
+    private static final long MAX_POSTPONEMENT_NANOS = 60 * Scheduler.SECOND;
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final Cluster cluster;
     private final Workload workload;
     private final FaultInjector faults;
+    private final @Nullable OptionalPhase forcedPhase;
 
     /**
      * The outcome of one seed.
@@ -49,17 +51,21 @@ public final class Simulation {
     public record Result(
             long seed,
             @Nullable Fault focusedFault,
+            @Nullable OptionalPhase forcedPhase,
             long traceHash,
             long simulatedNanos,
             Map<String, Long> counters,
             @Nullable Throwable failure) {
         public String getReproductionCommand() {
             return "bin/viewstamp-test simulate --seed " + seed
-                    + (focusedFault == null ? "" : " --focus " + focusedFault) + " --trace";
+                    + (focusedFault == null ? "" : " --focus " + focusedFault)
+                    + (forcedPhase == null ? "" : " --phase " + forcedPhase) + " --trace";
         }
     }
 
-    private Simulation(long seed, @Nullable Fault focusedFault, Scheduler scheduler) {
+    private Simulation(
+            long seed, @Nullable Fault focusedFault, @Nullable OptionalPhase forcedPhase, Scheduler scheduler) {
+        this.forcedPhase = forcedPhase;
         this.scheduler = scheduler;
         random = new SplittableRandom(seed).split();
         cluster = new Cluster(scheduler, random.split());
@@ -70,17 +76,26 @@ public final class Simulation {
 
     /** Runs one seed on the calling thread, and prints its trace to {@code traceOutput} unless that is null. */
     public static Result runSeed(long seed, @Nullable Fault focusedFault, @Nullable PrintStream traceOutput) {
+        return runSeed(seed, focusedFault, null, traceOutput);
+    }
+
+    static Result runSeed(
+            long seed,
+            @Nullable Fault focusedFault,
+            @Nullable OptionalPhase forcedPhase,
+            @Nullable PrintStream traceOutput) {
         Scheduler scheduler = new Scheduler(traceOutput);
         Throwable failure = null;
         try {
             ScopedValue.where(TraceLoggerProvider.CURRENT_SCHEDULER, scheduler)
-                    .run(() -> new Simulation(seed, focusedFault, scheduler).runPhases());
+                    .run(() -> new Simulation(seed, focusedFault, forcedPhase, scheduler).runPhases());
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             failure = e instanceof AssertionError && e.getCause() != null ? e.getCause() : e;
         }
         return new Result(
                 seed,
                 focusedFault,
+                forcedPhase,
                 scheduler.getTraceHash(),
                 scheduler.getNowNanos(),
                 scheduler.getCounters(),
@@ -111,44 +126,99 @@ public final class Simulation {
 
         workload.resetProgress();
         awaitProgress("recovery", workload::listMissingRecovery);
-        if (Randomness.drawPercent(random, 1)) {
+        if (drawPhase(OptionalPhase.TIME_BOUNDS)) {
             checkTimeBounds();
         }
-        if (Randomness.drawPercent(random, 2)) {
+        if (drawPhase(OptionalPhase.BACKLOG_OF_BACKUP)) {
             checkBacklogOfBackup();
         }
-        if (Randomness.drawPercent(random, 10)) {
+        if (drawPhase(OptionalPhase.RETURN_AFTER_DECLARED_LOSS)) {
             checkReturnAfterDeclaredLoss();
         }
-        if (!checkProgressUnderLastingFaults()) {
-            scheduler.incrementCounter("liveness.majority_lost_by_reconfiguration");
-        } else if (Randomness.drawPercent(random, 20)) {
+        if (drawPhase(OptionalPhase.OBSOLETE_DECLARATION)) {
+            checkObsoleteDeclaration();
+        }
+        if (drawPhase(OptionalPhase.SLOW_DEVICES)) {
+            checkProgressOnSlowDevices();
+        }
+        checkProgressUnderLastingFaults();
+        if (drawPhase(OptionalPhase.EXCESS_LOSS)) {
             checkRefusalAfterExcessLoss();
         }
         checkHistory();
     }
 
+    private boolean drawPhase(OptionalPhase phase) {
+        return Randomness.drawPercent(random, phase.seedPercent) || phase == forcedPhase;
+    }
+
+    private List<Long> listGroupIds() {
+        return workload.getNamespaces().stream().map(workload::getGroupId).toList();
+    }
+
     /**
-     * Starts when no fault is pending and every member has recovered, and ends with the final reads. Returns false if
-     * the faults hit a majority of a configuration that was already being proposed, which no protocol can prevent.
+     * Starts when no fault is pending and every member has recovered, and ends with the final reads. If the faults hit
+     * a majority of a configuration that was already being proposed, progress is required once they have ended.
      */
-    private boolean checkProgressUnderLastingFaults() {
+    private void checkProgressUnderLastingFaults() {
         long outageNanos = 3 * PROGRESS_TIMEOUT_NANOS;
-        List<Long> groupIds =
-                workload.getNamespaces().stream().map(workload::getGroupId).toList();
+        long outageEndNanos = scheduler.getNowNanos() + outageNanos;
+        List<Long> groupIds = listGroupIds();
         String lostNode = Randomness.drawPercent(random, 25) ? faults.destroyOneNode(outageNanos) : null;
         if (lostNode == null) {
             faults.disableMinority(groupIds, outageNanos);
         } else {
             workload.declareLost(lostNode, outageNanos);
         }
+        workload.resetProgress();
+        awaitProgressWithMajority("lasting faults", workload::listMissingProgress, outageEndNanos);
+        workload.startFinalReads();
+        awaitProgressWithMajority("final reads", workload::listMissingReads, outageEndNanos);
+    }
+
+    private void awaitProgressWithMajority(String phase, Supplier<List<String>> listMissing, long outageEndNanos) {
+        List<Long> groupIds = listGroupIds();
         BooleanSupplier majorityLost =
                 () -> groupIds.stream().anyMatch(cluster.getMonitor()::wasReconfiguredToFaultyMajority);
+        awaitProgress(phase, () -> majorityLost.getAsBoolean() ? List.of() : listMissing.get());
+        if (!listMissing.get().isEmpty()) {
+            scheduler.incrementCounter("liveness.majority_lost_by_reconfiguration");
+            scheduler.runFor(Math.max(0, outageEndNanos - scheduler.getNowNanos()));
+            awaitProgress(phase + ", after the faults have ended", listMissing);
+        }
+    }
+
+    /** Old disks bring back the declaration that a node is lost, after that node has recovered and acknowledged writes. */
+    private void checkObsoleteDeclaration() {
+        scheduler.printTrace("PHASE obsolete declaration");
+        long absenceNanos = random.nextLong(5, 10) * Scheduler.SECOND;
+        String node = faults.destroyOneNode(absenceNanos);
+        if (node == null) {
+            return;
+        }
+        workload.declareLost(node, absenceNanos);
+        scheduler.runFor(absenceNanos);
+        faults.takeBackups();
+        scheduler.runFor(Workload.ADMIN_TIMEOUT.toNanos());
+        workload.resumeNode(node);
         workload.resetProgress();
-        awaitProgress("lasting faults", () -> majorityLost.getAsBoolean() ? List.of() : workload.listMissingProgress());
-        workload.startFinalReads();
-        awaitProgress("final reads", () -> majorityLost.getAsBoolean() ? List.of() : workload.listMissingReads());
-        return !majorityLost.getAsBoolean();
+        awaitProgress("replacement of a lost node", workload::listMissingRecovery);
+        faults.runWithRolledBackQuorum(Randomness.drawElement(random, listGroupIds()), node);
+        workload.resetProgress();
+        awaitProgress("return of the only holder of writes", workload::listMissingRecovery);
+    }
+
+    /** View changes, recoveries and reconfigurations end although all disks, or all links, stay slow. */
+    private void checkProgressOnSlowDevices() {
+        scheduler.incrementCounter("check.slow_devices");
+        List<Long> groupIds = listGroupIds();
+        SlowDevices devices = new SlowDevices(cluster, random.split());
+        devices.slowDown();
+        Supplier<List<String>> listMissing = devices.disturbGroups(groupIds);
+        awaitProgress("slow devices", listMissing, SLOW_PROGRESS_TIMEOUT_NANOS);
+        devices.restore();
+        workload.resetProgress();
+        awaitProgress("end of the slow devices", workload::listMissingRecovery);
     }
 
     /** A pipeline leaves a silent member, and a backlog postpones expiry by a minute in total despite view changes. */
@@ -162,7 +232,7 @@ public final class Simulation {
         probe.checkWritesLeaveSilentPrimary(groupId);
 
         long sessionId = probe.abandonSession();
-        faults.runWithBacklog(groupId, BACKLOG_NANOS);
+        faults.runWithBacklog(groupId, ProbeClient.ABANDONED_SESSION_TTL.toNanos() + MAX_POSTPONEMENT_NANOS);
         if (new ProbeClient(cluster, "probe", namespace, random.split()).hasSession(sessionId)) {
             throw new AssertionError("session_id=" + sessionId + " of a dead client has not expired in " + namespace);
         }
@@ -185,7 +255,7 @@ public final class Simulation {
         }
         long sessionId = new ProbeClient(cluster, "probe", namespace, random.split()).abandonSession();
         for (int pauseCount = 0; pauseCount < 25; pauseCount++) {
-            faults.runWithBriefPause(List.of(member));
+            faults.runWithBriefPause(List.of(member), 170 * Scheduler.MILLISECOND);
         }
         boolean hasSession = new ProbeClient(cluster, "probe", namespace, random.split()).hasSession(sessionId);
         // The balancer may have replaced the member or its primary.
@@ -205,6 +275,7 @@ public final class Simulation {
         long absenceNanos = random.nextLong(4, 20) * Scheduler.SECOND;
         String node = faults.suspendOneNode(absenceNanos);
         if (node != null) {
+            scheduler.incrementCounter("check.return_after_declared_loss");
             workload.declareLost(node, absenceNanos);
             // A declaration that is still in progress must not overtake the resumption.
             scheduler.runFor(absenceNanos + Workload.ADMIN_TIMEOUT.toNanos());
@@ -233,8 +304,12 @@ public final class Simulation {
     }
 
     private void awaitProgress(String phase, Supplier<List<String>> listMissing) {
+        awaitProgress(phase, listMissing, PROGRESS_TIMEOUT_NANOS);
+    }
+
+    private void awaitProgress(String phase, Supplier<List<String>> listMissing, long timeoutNanos) {
         scheduler.printTrace("PHASE " + phase);
-        if (!scheduler.runUntil(() -> listMissing.get().isEmpty(), PROGRESS_TIMEOUT_NANOS)) {
+        if (!scheduler.runUntil(() -> listMissing.get().isEmpty(), timeoutNanos)) {
             // A safety violation is the more useful report.
             checkHistory();
             throw new AssertionError("no progress in phase '" + phase + "'; missing: " + listMissing.get()

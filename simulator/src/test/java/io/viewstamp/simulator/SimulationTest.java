@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -45,6 +46,24 @@ class SimulationTest {
                     "admin.MOVE_NAMESPACE.OK"
                 })
                 .allMatch(name -> coverage.path(name).asLong() > 0);
+    }
+
+    /** Some seeds cannot complete a phase, because a node cannot lose its state or the group has changed meanwhile. */
+    @ParameterizedTest
+    @CsvSource({
+        "TIME_BOUNDS, check.time_bounds, 2",
+        "BACKLOG_OF_BACKUP, check.backlog_of_backup, 4",
+        "RETURN_AFTER_DECLARED_LOSS, check.return_after_declared_loss, 4",
+        "OBSOLETE_DECLARATION, check.obsolete_declaration.members_3, 20",
+        "SLOW_DEVICES, check.slow_devices, 10",
+        "EXCESS_LOSS, check.refusal_after_excess_loss, 4"
+    })
+    void passesEachOptionalPhase(String phase, String counter, String runCount) throws IOException {
+        int exitCode = runCommand("--phase", phase, "--runs", runCount, "--threads", "2", "--json");
+
+        assertThat(exitCode).as(errors.toString()).isZero();
+        JsonNode coverage = new ObjectMapper().readTree(output.toString()).get("coverage");
+        assertThat(coverage.path(counter).asLong()).isPositive();
     }
 
     @ParameterizedTest

@@ -49,6 +49,15 @@ public interface NodeObserver {
     /** The node has loaded its state and accepts connections; repeated after each storage failure. */
     default void onOpened() {}
 
+    /** This node has accepted a connection from the run {@code runId} of {@code peer}. */
+    default void onPeerRunConnected(String peer, long runId) {}
+
+    /** This node has become a witness of the shutdown that ends the run {@code runId} of {@code peer}. */
+    default void onDepositAccepted(String peer, long runId) {}
+
+    /** This node, as a witness, has confirmed the shutdown that ended the run {@code runId} of {@code peer}. */
+    default void onClaimAccepted(String peer, long runId) {}
+
     /** The witnesses have confirmed the clean shutdown that the disk records. */
     default void onShutdownConfirmed() {}
 }

@@ -1,6 +1,7 @@
 package io.viewstamp.server.transport;
 
 import io.viewstamp.protocol.PeerHello;
+import io.viewstamp.server.api.NodeObserver;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,14 @@ public final class WitnessTable {
     static final int MAX_NODE_COUNT = 4096;
 
     private final Map<String, Deposit> depositsByNode = new HashMap<>();
+    private NodeObserver observer = NodeObserver.NONE;
     private boolean stopping;
 
     private record Deposit(long runId, @Nullable Long claimId) {}
+
+    public synchronized void setObserver(NodeObserver observer) {
+        this.observer = observer;
+    }
 
     /** Called when this node begins to stop, so that nodes which stop together keep their watermarks. */
     public synchronized void refuseDeposits() {
@@ -30,16 +36,22 @@ public final class WitnessTable {
                 return false;
             }
             depositsByNode.put(node, new Deposit(peer.getRunId(), null));
+            observer.onDepositAccepted(node, peer.getRunId());
             return true;
         }
         // The first claim wins, and may be repeated because its reply can be lost.
         Deposit claimed = new Deposit(peer.getRunId(), peer.getClaimId());
         depositsByNode.replace(node, new Deposit(peer.getRunId(), null), claimed);
-        return claimed.equals(depositsByNode.get(node));
+        boolean accepted = claimed.equals(depositsByNode.get(node));
+        if (accepted) {
+            observer.onClaimAccepted(node, peer.getRunId());
+        }
+        return accepted;
     }
 
     /** Forgets the shutdown of a peer that connects from another run, which has made the disk of that shutdown old. */
     synchronized void onPeerConnected(PeerHello peer) {
+        observer.onPeerRunConnected(peer.getNodeName(), peer.getRunId());
         depositsByNode.computeIfPresent(
                 peer.getNodeName(), (_, deposit) -> deposit.runId == peer.getRunId() ? deposit : null);
     }

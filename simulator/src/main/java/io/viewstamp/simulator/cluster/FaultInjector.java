@@ -138,7 +138,7 @@ public final class FaultInjector {
         active = true;
         stateLossAllowed = allowStateLoss;
         scheduler.printTrace("faults=" + enabledFaults);
-        cluster.getMachines().forEach(this::takeBackup);
+        takeBackups();
         cluster.getMonitor()
                 .setListeners(
                         node -> triggerFault(node, transitionFaultPermille),
@@ -174,23 +174,24 @@ public final class FaultInjector {
         }
     }
 
-    /** Runs the simulation while all nodes keep pausing briefly, and the group's primary is killed at times. */
-    public void runWithBacklog(long groupId, long durationNanos) {
-        long endNanos = scheduler.getNowNanos() + durationNanos;
-        while (scheduler.getNowNanos() < endNanos) {
+    /** Lets all nodes run for {@code runningNanos} between brief pauses, and kills the group's primary at times. */
+    public void runWithBacklog(long groupId, long runningNanos) {
+        long intervalNanos = 80 * Scheduler.MILLISECOND;
+        for (long elapsedNanos = 0; elapsedNanos < runningNanos; elapsedNanos += intervalNanos) {
             if (drawPercent(random, 2)) {
                 cluster.getMonitor()
                         .listServingNodes(groupId)
                         .forEach(node -> injectFault(Fault.KILL, getMachine(node), drawMillisAsNanos(random, 20, 500)));
             }
-            runWithBriefPause(cluster.getNodeNames());
+            runWithBriefPause(cluster.getNodeNames(), intervalNanos);
         }
     }
 
-    /** Runs the simulation for 300 ms, in which {@code nodes} pause for long enough to report a backlog. */
-    public void runWithBriefPause(List<String> nodes) {
-        nodes.forEach(node -> injectFault(Fault.PAUSE, getMachine(node), 130 * Scheduler.MILLISECOND));
-        scheduler.runFor(300 * Scheduler.MILLISECOND);
+    /** Pauses {@code nodes} for long enough to report a backlog, and then lets them run for {@code runningNanos}. */
+    public void runWithBriefPause(List<String> nodes, long runningNanos) {
+        long pauseNanos = 130 * Scheduler.MILLISECOND;
+        nodes.forEach(node -> injectFault(Fault.PAUSE, getMachine(node), pauseNanos));
+        scheduler.runFor(pauseNanos + runningNanos);
     }
 
     /** Stops injecting, and returns how long the current faults still last. */
@@ -262,7 +263,7 @@ public final class FaultInjector {
         if (absent == null) {
             return null;
         }
-        absent.allowExit();
+        cluster.getMonitor().allowExitsAfterDeclaredLoss(absent.getName());
         injectFault(drawElement(random, List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATION)), absent, durationNanos);
         rebootOtherMachines(absent);
         return absent.getName();
@@ -361,6 +362,40 @@ public final class FaultInjector {
                 injectFault(Fault.KILL, getMachine(report.primary()), drawMillisAsNanos(random, 20, 500));
             }
         });
+    }
+
+    public void takeBackups() {
+        cluster.getMachines().forEach(this::takeBackup);
+    }
+
+    /**
+     * Runs the simulation while only a quorum with {@code holder} acknowledges writes. Then {@code holder} is down for a
+     * while, and as many others of that quorum as may lose state restart from their backups.
+     */
+    public void runWithRolledBackQuorum(long groupId, String holder) {
+        List<String> others = new ArrayList<>(
+                cluster.getMonitor().getLatestConfiguration(groupId).members());
+        if (!others.remove(holder)) {
+            return;
+        }
+        scheduler.incrementCounter("check.obsolete_declaration.members_" + (others.size() + 1));
+        long lagNanos = 3 * Scheduler.SECOND;
+        List<String> rolledBackNodes = new ArrayList<>();
+        int toleratedCount = others.size() / 2;
+        for (String node : drawElements(random, others, others.size())) {
+            if (rolledBackNodes.size() < toleratedCount && tryAddLoss(getMachine(node))) {
+                rolledBackNodes.add(node);
+            }
+        }
+        others.removeAll(rolledBackNodes);
+        drawElements(random, others, toleratedCount)
+                .forEach(node -> injectFault(Fault.KILL, getMachine(node), lagNanos));
+        scheduler.runFor(lagNanos);
+        long absenceNanos = 5 * Scheduler.SECOND;
+        injectFault(Fault.KILL, getMachine(holder), absenceNanos);
+        rolledBackNodes.forEach(
+                node -> injectFault(Fault.DISK_ROLLBACK, getMachine(node), drawMillisAsNanos(random, 20, 500)));
+        scheduler.runFor(absenceNanos);
     }
 
     private void takeBackup(Machine machine) {

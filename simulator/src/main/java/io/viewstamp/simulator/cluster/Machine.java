@@ -37,7 +37,7 @@ final class Machine {
     private final SimulatedDisk disk;
     private @Nullable Instance instance;
     private Runnable afterNextStart = () -> {};
-    private boolean exitAllowed;
+    private long syncNanos;
     private long heapBytes = HEAP_BYTES;
     private long lowDiskEndNanos;
 
@@ -98,9 +98,8 @@ final class Machine {
         cluster.getMonitor()
                 .getShutdowns()
                 .onStarted(getName(), disk.readFile(ShutdownRecord.FILE_NAME), disk.getReplacementCount(), process);
-        if (exitAllowed || cluster.getMonitor().hasResumedFromCopy(getName())) {
-            allowExit();
-        }
+        runtime.setSyncNanos(syncNanos);
+        runtime.setExitHandler(message -> scheduler.schedule(0, () -> onExit(process, message)));
         Runnable action = afterNextStart;
         afterNextStart = () -> {};
         action.run();
@@ -143,21 +142,30 @@ final class Machine {
         scheduler.schedule(durationNanos, () -> budget.release(amount));
     }
 
-    /** From now on the node may exit as superseded, and its supervisor then starts it again. */
-    void allowExit() {
-        exitAllowed = true;
-        SimulatedProcess process = getProcess();
-        getRuntime()
-                .setExitHandler(() -> scheduler.schedule(0, () -> {
-                    if (process.isAlive()) {
-                        scheduler.incrementCounter("node.exited_as_superseded");
-                        stop(false, Scheduler.SECOND);
-                    }
-                }));
+    /** Also applies to later processes. */
+    void setSyncNanos(long durationNanos) {
+        syncNanos = durationNanos;
+        if (isRunning()) {
+            getRuntime().setSyncNanos(durationNanos);
+        }
+    }
+
+    /** The node's supervisor starts it again. */
+    private void onExit(SimulatedProcess process, String message) {
+        if (process.isAlive()) {
+            cluster.getMonitor().checkExit(getName(), message);
+            scheduler.incrementCounter("node.exited_as_superseded");
+            stop(false, Scheduler.SECOND);
+        }
     }
 
     /** Ends the process at once, and starts another after {@code downtimeNanos}. */
     void stop(boolean powerLoss, long downtimeNanos) {
+        kill(powerLoss);
+        scheduler.schedule(downtimeNanos, this::start);
+    }
+
+    void kill(boolean powerLoss) {
         scheduler.printTrace((powerLoss ? "power off " : "kill ") + getName());
         getProcess().terminate(!powerLoss);
         instance = null;
@@ -171,7 +179,6 @@ final class Machine {
             cluster.getNetwork().setPowered(getName(), false);
         }
         cluster.getMonitor().onNodeStopped(getName());
-        scheduler.schedule(downtimeNanos, this::start);
     }
 
     /** Stops as on SIGTERM. {@code onStopped} runs unless another fault ends the process first. */

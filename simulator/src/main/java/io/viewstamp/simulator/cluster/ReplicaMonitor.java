@@ -44,7 +44,7 @@ public final class ReplicaMonitor {
     private final ShutdownInvariant shutdowns = new ShutdownInvariant();
     private final Map<String, Long> lastingFaultStartNanosByNode = new HashMap<>();
     private final Set<String> fullDiskNodes = new TreeSet<>();
-    private final Set<String> nodesResumedFromCopy = new TreeSet<>();
+    private final Map<String, Integer> allowedExitCountsByNode = new HashMap<>();
     private Consumer<String> onTransition = _ -> {};
     private Consumer<String> onCommit = _ -> {};
     private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
@@ -56,6 +56,9 @@ public final class ReplicaMonitor {
         final Set<String> supersededNodes = new TreeSet<>();
         /** The nodes that resumed from an old copy. They count as losses, although normal, until they recover. */
         final Set<String> obsoleteNodes = new TreeSet<>();
+
+        /** Those of them whose later run had recovered this group, so that they must recover again. */
+        final Set<String> unrecoveredCopyNodes = new TreeSet<>();
 
         long lastProposalNanos;
         final ProtocolInvariants invariants = new ProtocolInvariants();
@@ -71,9 +74,16 @@ public final class ReplicaMonitor {
         return shutdowns;
     }
 
-    /** Returns true if witnesses that missed a run of {@code node} have confirmed the shutdown before that run. */
-    boolean hasResumedFromCopy(String node) {
-        return nodesResumedFromCopy.contains(node);
+    /** Each group that recovers without {@code node} may end one of its processes. No other fault may end any. */
+    void allowExitsAfterDeclaredLoss(String node) {
+        allowedExitCountsByNode.put(node, groups.size());
+    }
+
+    void checkExit(String node, String message) {
+        if (!message.contains("another process has recovered group")
+                || allowedExitCountsByNode.merge(node, -1, Integer::sum) < 0) {
+            reportViolation(node + " exited: " + message);
+        }
     }
 
     LossBudget getLossBudget() {
@@ -142,6 +152,7 @@ public final class ReplicaMonitor {
             ReplicaReport report = group.reportsByNode.get(member);
             if (report == null
                     || report.status() != ReplicaStatus.NORMAL
+                    || group.unrecoveredCopyNodes.contains(member)
                     || report.configuration().epoch() != latest.epoch()) {
                 descriptions.add("group " + groupId + " epoch " + latest.epoch() + " on " + member + ": "
                         + (report == null ? "no replica" : describeReport(report)));
@@ -261,6 +272,10 @@ public final class ReplicaMonitor {
                 && !(report.status() == ReplicaStatus.NORMAL && report.primary().equals(node))) {
             reportViolation(node + " serves group " + groupId + " but is no normal primary: " + report);
         }
+        if (report.status() == ReplicaStatus.RECOVERING
+                || !configuration.members().contains(node)) {
+            group.unrecoveredCopyNodes.remove(node);
+        }
         if (report.status() != ReplicaStatus.NORMAL || !group.obsoleteNodes.contains(node)) {
             lossBudget.onReplicaChanged(node, groupId, report);
         }
@@ -272,8 +287,12 @@ public final class ReplicaMonitor {
         if (resumption == ShutdownInvariant.Resumption.REPEATED) {
             reportViolation(
                     node + " resumed group " + groupId + " from a shutdown from which an earlier process had resumed");
+        } else if (resumption == ShutdownInvariant.Resumption.UNCONFIRMED) {
+            reportViolation(node + " resumed group " + groupId + " from an old copy that no witnesses had confirmed");
         } else if (resumption == ShutdownInvariant.Resumption.AFTER_UNWITNESSED_RUN) {
-            nodesResumedFromCopy.add(node);
+            if (shutdowns.isStartingSuperseded(node, groupId)) {
+                getGroup(groupId).unrecoveredCopyNodes.add(node);
+            }
             getGroup(groupId).obsoleteNodes.add(node);
             getGroup(groupId).invariants.forgetRecovery(node);
         }
@@ -313,7 +332,10 @@ public final class ReplicaMonitor {
                     case INCARNATION_SUPERSEDED ->
                         getGroup(groupId).supersededNodes.add(node);
                     case RESUMED_FROM_DISK -> checkResumption(node, groupId);
-                    case RECOVERY_COMPLETED -> getGroup(groupId).obsoleteNodes.remove(node);
+                    case RECOVERY_COMPLETED -> {
+                        getGroup(groupId).obsoleteNodes.remove(node);
+                        shutdowns.onRecovered(node, groupId);
+                    }
                     default -> {}
                 }
                 if (scheduler.isTracing()) {
@@ -361,6 +383,23 @@ public final class ReplicaMonitor {
             @Override
             public void onOpened() {
                 shutdowns.onOpened(node);
+            }
+
+            @Override
+            public void onPeerRunConnected(String peer, long runId) {
+                shutdowns.onRunConnected(node, peer, runId);
+            }
+
+            @Override
+            public void onDepositAccepted(String peer, long runId) {
+                shutdowns.onDepositAccepted(node, peer, runId);
+            }
+
+            @Override
+            public void onClaimAccepted(String peer, long runId) {
+                if (!shutdowns.mayConfirm(node, peer, runId)) {
+                    reportViolation(node + " confirmed a shutdown of " + peer + " although it had seen a later run");
+                }
             }
 
             @Override

@@ -3,7 +3,9 @@ package io.viewstamp.simulator.cluster;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that at most one process resumes from the disk of each clean shutdown, by whichever proof. */
@@ -13,18 +15,25 @@ final class ShutdownInvariant {
 
     private final Map<ByteBuffer, Shutdown> shutdownsByRecord = new HashMap<>();
 
+    private final Set<Deposit> currentDeposits = new HashSet<>();
+
+    private record Deposit(String witness, String node, long runId) {}
+
     /** What it means that a replica has resumed. */
     enum Resumption {
         WITHOUT_SHUTDOWN_RECORD,
         AFTER_SHUTDOWN,
-        /** Another process has run without resuming, so a later incarnation may supersede the replica. */
+        /** Witnesses that missed another run have confirmed the shutdown. That run's incarnation supersedes the replica. */
         AFTER_UNWITNESSED_RUN,
+        /** Another process has run since the shutdown, and no witnesses have confirmed it. */
+        UNCONFIRMED,
         /** The replica may have forgotten promises of its own incarnation. */
         REPEATED
     }
 
     private static final class Shutdown {
         final String node;
+        final Set<Long> recoveredGroupIds = new HashSet<>();
         boolean followedByRun;
 
         @Nullable
@@ -46,11 +55,27 @@ final class ShutdownInvariant {
     void onStarted(String node, byte[] record, int diskReplacementCount, SimulatedProcess process) {
         Shutdown shutdown = shutdownsByRecord.get(ByteBuffer.wrap(record));
         Start previous = startsByNode.remove(node);
+        boolean continues =
+                previous != null && previous.confirmed && previous.diskReplacementCount == diskReplacementCount;
         if (shutdown != null) {
-            startsByNode.put(node, new Start(shutdown, process, diskReplacementCount, false));
-        } else if (previous != null && previous.confirmed && previous.diskReplacementCount == diskReplacementCount) {
+            startsByNode.put(node, new Start(shutdown, process, diskReplacementCount, continues));
+        } else if (previous != null && continues) {
             startsByNode.put(node, previous);
         }
+    }
+
+    void onDepositAccepted(String witness, String node, long runId) {
+        currentDeposits.add(new Deposit(witness, node, runId));
+    }
+
+    void onRunConnected(String witness, String node, long runId) {
+        currentDeposits.removeIf(
+                deposit -> deposit.witness.equals(witness) && deposit.node.equals(node) && deposit.runId != runId);
+    }
+
+    /** Returns true if {@code witness} has witnessed the end of {@code runId}, and no other run of {@code node} since. */
+    boolean mayConfirm(String witness, String node, long runId) {
+        return currentDeposits.contains(new Deposit(witness, node, runId));
     }
 
     void onConfirmed(String node) {
@@ -63,6 +88,18 @@ final class ShutdownInvariant {
         shutdownsByRecord.values().forEach(shutdown -> shutdown.followedByRun |= shutdown.node.equals(node));
     }
 
+    void onRecovered(String node, long groupId) {
+        shutdownsByRecord.values().stream()
+                .filter(shutdown -> shutdown.node.equals(node))
+                .forEach(shutdown -> shutdown.recoveredGroupIds.add(groupId));
+    }
+
+    /** Returns true if {@code node} is starting from a shutdown after which it has recovered the group. */
+    boolean isStartingSuperseded(String node, long groupId) {
+        Start start = startsByNode.get(node);
+        return start != null && start.shutdown.recoveredGroupIds.contains(groupId);
+    }
+
     Resumption recordResumption(String node) {
         Start start = startsByNode.get(node);
         if (start == null) {
@@ -73,6 +110,9 @@ final class ShutdownInvariant {
             return Resumption.REPEATED;
         }
         shutdown.resumedProcess = start.process;
-        return shutdown.followedByRun ? Resumption.AFTER_UNWITNESSED_RUN : Resumption.AFTER_SHUTDOWN;
+        if (!shutdown.followedByRun) {
+            return Resumption.AFTER_SHUTDOWN;
+        }
+        return start.confirmed ? Resumption.AFTER_UNWITNESSED_RUN : Resumption.UNCONFIRMED;
     }
 }

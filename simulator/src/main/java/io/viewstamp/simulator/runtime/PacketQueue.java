@@ -17,6 +17,13 @@ final class PacketQueue {
         packetNanos = Scheduler.SECOND / packetsPerSecond;
     }
 
+    /** Sets the rate, and returns the action that restores the previous one. */
+    Runnable replaceRate(long packetsPerSecond) {
+        long previousPacketNanos = packetNanos;
+        setRate(packetsPerSecond);
+        return () -> packetNanos = previousPacketNanos;
+    }
+
     boolean isUnlimited() {
         return packetNanos == 0;
     }

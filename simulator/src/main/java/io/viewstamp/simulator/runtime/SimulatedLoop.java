@@ -17,6 +17,7 @@ public final class SimulatedLoop implements EventLoop {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Queue<Runnable> tailTasks = new ArrayDeque<>();
     private boolean scheduled;
+    private long taskNanos;
     private long resumeNanos;
     private long chargedNanos;
     private boolean iterating;
@@ -48,6 +49,11 @@ public final class SimulatedLoop implements EventLoop {
         chargedNanos += durationNanos;
     }
 
+    /** Makes each task take {@code durationNanos}, after which the tasks that it has submitted begin. */
+    void setTaskNanos(long durationNanos) {
+        taskNanos = durationNanos;
+    }
+
     /** Suspends this thread alone. */
     public void stall(long durationNanos) {
         resumeNanos = Math.max(resumeNanos, scheduler.getNowNanos() + durationNanos);
@@ -55,6 +61,10 @@ public final class SimulatedLoop implements EventLoop {
 
     @Override
     public void execute(Runnable task) {
+        if (process.submissionDelayNanos > 0) {
+            scheduler.schedule(process.submissionDelayNanos, () -> execute(task));
+            return;
+        }
         tasks.add(task);
         wakeUp(0);
     }
@@ -87,11 +97,14 @@ public final class SimulatedLoop implements EventLoop {
         if (suspendedNanos <= 0) {
             scheduled = true;
             scheduler.setCurrentProcessName(process.getHost());
+            process.submissionDelayNanos = taskNanos;
             try {
                 runTasks();
             } catch (SimulatedCrash e) {
                 // The disk has already ended the process.
             }
+            process.submissionDelayNanos = 0;
+            chargedNanos += taskNanos;
         }
         long busyNanos = chargedNanos;
         chargedNanos = 0;

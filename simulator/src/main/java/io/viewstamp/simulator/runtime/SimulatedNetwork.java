@@ -79,6 +79,11 @@ public final class SimulatedNetwork {
         getPacketQueue(host).setRate(packetsPerSecond);
     }
 
+    /** Limits the packet rate of {@code host} until the returned action runs. */
+    public Runnable reducePacketRate(String host, long packetsPerSecond) {
+        return getPacketQueue(host).replaceRate(packetsPerSecond);
+    }
+
     PacketQueue getPacketQueue(String host) {
         return packetQueuesByHost.computeIfAbsent(host, _ -> new PacketQueue(scheduler));
     }

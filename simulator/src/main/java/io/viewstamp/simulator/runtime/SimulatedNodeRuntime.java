@@ -8,6 +8,7 @@ import io.viewstamp.simulator.disk.Mount;
 import io.viewstamp.storage.StorageEnvironment;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -25,7 +26,7 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
     private final SimulatedLoop backgroundThread;
     private final SimulatedLoop blockingThread;
     private final long wallClockOffsetMicros;
-    private @Nullable Runnable exitHandler;
+    private @Nullable Consumer<String> exitHandler;
 
     public SimulatedNodeRuntime(SimulatedProcess process, SimulatedNetwork network, int replicaLoopCount) {
         this.process = process;
@@ -46,6 +47,11 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
 
     public void stallDisk(long durationNanos) {
         List.of(walThread, backgroundThread, blockingThread).forEach(thread -> thread.stall(durationNanos));
+    }
+
+    /** Adds {@code syncNanos} to each batch of the WAL. */
+    public void setSyncNanos(long syncNanos) {
+        walThread.setTaskNanos(syncNanos);
     }
 
     public void stallReplicaLoop(int index, long durationNanos) {
@@ -96,7 +102,7 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
     }
 
     /** Without a handler, an exit fails the run. */
-    public void setExitHandler(Runnable handler) {
+    public void setExitHandler(Consumer<String> handler) {
         exitHandler = handler;
     }
 
@@ -105,7 +111,7 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
         if (exitHandler == null) {
             process.getScheduler().reportFailure(new AssertionError(process.getHost() + " exited: " + message));
         } else {
-            exitHandler.run();
+            exitHandler.accept(message);
         }
     }
 

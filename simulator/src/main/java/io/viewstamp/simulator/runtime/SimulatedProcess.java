@@ -18,6 +18,9 @@ public final class SimulatedProcess {
     private long resumeNanos;
     private CpuCosts cpuCosts = CpuCosts.NONE;
 
+    /** How long the running task lasts, if it is one of a slow disk. */
+    long submissionDelayNanos;
+
     public SimulatedProcess(Scheduler scheduler, String host, SplittableRandom random) {
         this.scheduler = scheduler;
         this.host = host;

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 
 /** A new client on its own host, which checks the time bounds of a cluster that has recovered from its faults. */
 public final class ProbeClient {
+    public static final Duration ABANDONED_SESSION_TTL = Duration.ofSeconds(4);
+
     private static final String KEY = "probe";
     private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
@@ -58,7 +60,7 @@ public final class ProbeClient {
 
     /** Opens a session, ends the process, and returns the session's id. */
     public long abandonSession() {
-        long sessionId = awaitSuccess(() -> namespace.openSessionAsync(Duration.ofSeconds(4)))
+        long sessionId = awaitSuccess(() -> namespace.openSessionAsync(ABANDONED_SESSION_TTL))
                 .getId();
         process.process.terminate(false);
         return sessionId;

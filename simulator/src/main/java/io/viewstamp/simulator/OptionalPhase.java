@@ -1,0 +1,17 @@
+package io.viewstamp.simulator;
+
+/** The phases that only some seeds run. */
+public enum OptionalPhase {
+    TIME_BOUNDS(1),
+    BACKLOG_OF_BACKUP(2),
+    RETURN_AFTER_DECLARED_LOSS(10),
+    OBSOLETE_DECLARATION(5),
+    SLOW_DEVICES(5),
+    EXCESS_LOSS(20);
+
+    final int seedPercent;
+
+    OptionalPhase(int seedPercent) {
+        this.seedPercent = seedPercent;
+    }
+}
