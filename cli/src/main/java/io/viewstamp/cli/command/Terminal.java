@@ -15,7 +15,7 @@ public record Terminal(InputStream input, PrintStream output, PrintStream error,
         return new Terminal(
                 System.in,
                 new PrintStream(new BufferedOutputStream(new StandardOutput()), false, StandardCharsets.UTF_8),
-                new PrintStream(new FileOutputStream(FileDescriptor.err), true, StandardCharsets.UTF_8),
+                new StandardError(),
                 System.getenv());
     }
 
@@ -33,6 +33,26 @@ public record Terminal(InputStream input, PrintStream output, PrintStream error,
 
     public void printDiagnostic(String message) {
         error.println("viewstamp: " + Text.escapeControls(message));
+    }
+
+    /** From now on, a log reader that has stopped blocks neither an event loop nor the exit of the process. */
+    public void makeErrorNonBlocking() {
+        if (error instanceof StandardError standardError) {
+            standardError.makeNonBlocking();
+        }
+    }
+
+    private static final class StandardError extends PrintStream {
+        StandardError() {
+            super(new FileOutputStream(FileDescriptor.err), true, StandardCharsets.UTF_8);
+        }
+
+        void makeNonBlocking() {
+            NonBlockingOutput queue = new NonBlockingOutput(new StandardError());
+            out = queue;
+            System.setErr(this);
+            Runtime.getRuntime().addShutdownHook(new Thread(queue::close));
+        }
     }
 
     /** The JVM ignores SIGPIPE. This restores its effect, so that "viewstamp watch | head" ends quietly. */

@@ -74,6 +74,7 @@ public final class DevCommand extends BaseCommand {
 
     @Override
     protected int run() {
+        getTerminal().makeErrorNonBlocking();
         int nodeCount = chooseNodeCount();
         List<String> endpoints = HostAndPort.formatAll(listAddresses("--base-port", basePort, nodeCount));
         List<HostAndPort> httpAddresses = listAddresses(

@@ -146,6 +146,7 @@ public final class ServerCommand extends BaseCommand {
 
     @Override
     protected int run() {
+        getTerminal().makeErrorNonBlocking();
         ServerOptions.Builder builder = createBuilder();
         try (NodeSecurity security = securityOptions.startSecurity(requireOption("--name", name));
                 NodeRunner runner = new NodeRunner(Server::close, security)) {
