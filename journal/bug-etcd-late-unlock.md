@@ -19,5 +19,6 @@ without a deadline or a cancellation looks the same to the server as an Unlock o
 remains, and the manual names it. So does a DeleteRange for a chosen lease id of fewer than eight hexadecimal digits.
 
 **Tests.** `EtcdFaultTest.releaseThatArrivesAfterItsCancellationKeepsTheNextAcquisition`.
+`releaseThatIsAbandonedWithoutCancellationKeepsTheNextAcquisition` is expected to fail.
 
 **Cost.** One read and one round trip to the client for each of these calls.

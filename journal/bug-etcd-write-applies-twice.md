@@ -18,5 +18,6 @@ throughout an outage. No server can prevent npm's retry after a broken connectio
 repetition is identical to a new call. The manual gives the option that disables it.
 
 **Tests.** `EtcdFaultTest.goAndNodeClientsDoNotRepeatAWriteWithUnknownOutcome`.
+`putOfTheNodeClientAppliesOnceAcrossABrokenConnection` is expected to fail.
 
 **Cost.** Programs that treat `DEADLINE_EXCEEDED` as an unknown outcome must treat `DATA_LOSS` in the same way.

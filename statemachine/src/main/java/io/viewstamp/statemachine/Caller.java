@@ -17,6 +17,11 @@ public interface Caller {
     /** Returns false while the send buffer is full. Streams then pause until {@link GroupService#onCallerWritable}. */
     boolean isWritable();
 
+    /** Returns false while the responses queued for all connections exceed the node's budget. No notification follows. */
+    default boolean hasBufferCapacity() {
+        return true;
+    }
+
     /** Returns false once a response to {@code requestId} would be discarded. */
     default boolean isRequestOpen(long requestId) {
         return true;

@@ -13,6 +13,12 @@ abstract class ResponseStream {
     /** The caller has not been sent the latest state. */
     boolean isBehind;
 
+    /** The stream is confirmed, and {@link #start} waits until its caller can receive. */
+    boolean isStartDeferred;
+
+    /** Carries keys or owners, whose volume must wait for the node's buffers. Grants and leaders never do. */
+    boolean isBulk;
+
     ResponseStream(Caller caller, long requestId) {
         this.caller = caller;
         this.requestId = requestId;

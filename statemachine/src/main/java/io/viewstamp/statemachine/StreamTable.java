@@ -70,6 +70,7 @@ final class StreamTable {
         };
         streamsByCaller.computeIfAbsent(caller, _ -> new LinkedHashMap<>()).put(request.getId(), stream);
         streamCount++;
+        stream.isBulk = request.hasWatch() || request.hasObserveShardSet();
         stream.requestBytes = request.getSerializedSize();
         requestBytes += stream.requestBytes;
         context.setStreamUsage(streamCount, requestBytes);
@@ -89,7 +90,13 @@ final class StreamTable {
     void startStream(ResponseStream stream) {
         try {
             state.checkActive();
-            stream.start();
+            // Only a watch has a small first response.
+            stream.isStartDeferred = !(stream instanceof Watches.Watch) && !canSend(stream);
+            if (stream.isStartDeferred) {
+                stream.isBehind = true;
+            } else {
+                stream.start();
+            }
         } catch (RequestException exception) {
             failStream(stream, exception.getFailure());
             return;
@@ -137,7 +144,7 @@ final class StreamTable {
         catchUpSlicer.drainQueue();
     }
 
-    /** Bounds the delay of a stream whose caller has become writable without a notification. */
+    /** Resumes the streams that wait for the node's buffers, and bounds the delay of a lost notification. */
     void resumePausedStreams() {
         for (Caller caller : List.copyOf(streamsByCaller.keySet())) {
             if (caller.isWritable()) {
@@ -157,10 +164,20 @@ final class StreamTable {
         }
     }
 
+    private static boolean canSend(ResponseStream stream) {
+        return stream.caller.isWritable() && (!stream.isBulk || stream.caller.hasBufferCapacity());
+    }
+
     private void runCatchUpStep(ResponseStream stream) {
-        if (stream.isBehind && stream.caller.isWritable()) {
+        if (stream.isBehind && canSend(stream)) {
             try {
-                stream.catchUp();
+                if (stream.isStartDeferred) {
+                    stream.isStartDeferred = false;
+                    stream.isBehind = false;
+                    stream.start();
+                } else {
+                    stream.catchUp();
+                }
                 scheduleCatchUp(stream);
             } catch (RequestException exception) {
                 failStream(stream, exception.getFailure());

@@ -165,6 +165,11 @@ public final class GroupCaller implements Caller {
     }
 
     @Override
+    public boolean hasBufferCapacity() {
+        return source.hasBufferCapacity();
+    }
+
+    @Override
     public boolean isNode() {
         return source.isNode();
     }

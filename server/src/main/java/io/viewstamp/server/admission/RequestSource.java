@@ -20,6 +20,10 @@ public abstract class RequestSource {
 
     public abstract boolean isWritable();
 
+    public boolean hasBufferCapacity() {
+        return true;
+    }
+
     public abstract boolean isNode();
 
     public abstract int getFeatureLevel();

@@ -455,6 +455,12 @@ public final class ClientSession implements ChannelListener {
         }
 
         @Override
+        public boolean hasBufferCapacity() {
+            return context.budget().getBuffers().getUsed()
+                    <= context.budget().getBuffers().getLimit();
+        }
+
+        @Override
         public int getFeatureLevel() {
             return featureLevel;
         }

@@ -18,6 +18,7 @@ import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.programs.Programs;
 import io.viewstamp.testkit.programs.RunningProgram;
 import io.viewstamp.testkit.proxy.FaultProxy;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -333,6 +334,39 @@ class EtcdFaultTest {
 
         assertThat(keys.get(key)).isPresent();
         assertThat(keys.get(leader.getKey())).isPresent();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "an etcd Unlock that is abandoned without a deadline can release a later acquisition with the same lease")
+    void releaseThatIsAbandonedWithoutCancellationKeepsTheNextAcquisition() {
+        Etcd.LockRequest lock = createLockRequest();
+        Etcd.UnlockRequest unlock = Etcd.UnlockRequest.newBuilder()
+                .setKey(client.call(EtcdMethods.LOCK, lock).getKey())
+                .build();
+        try (EtcdClient other = new EtcdClient(cluster.findPrimary(namespace).getEtcdAddress(), namespace)) {
+            backup.pause();
+            CompletableFuture<Etcd.HeaderResponse> abandoned = client.callAsync(EtcdMethods.UNLOCK, unlock);
+            other.call(EtcdMethods.UNLOCK, unlock);
+            ByteString key = other.call(EtcdMethods.LOCK, lock).getKey();
+            backup.resume();
+            abandoned.join();
+
+            assertThat(keys.get(key)).isPresent();
+        }
+    }
+
+    @Test
+    @ExpectedFailure("npm's etcd3 repeats a write after a broken connection")
+    void putOfTheNodeClientAppliesOnceAcrossABrokenConnection() {
+        Programs.requireNode();
+        try (RunningProgram node = new RunningProgram(
+                List.of("node", "src/test/resources/etcd/node-broken-connection.js", backup.getEtcdAddress()))) {
+            if (node.waitForExit() != 0) {
+                throw new IllegalStateException(node.getOutput());
+            }
+            assertThat(node.getOutput()).endsWith("version=1");
+        }
     }
 
     private Etcd.LockRequest createLockRequest() {

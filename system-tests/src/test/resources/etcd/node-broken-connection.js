@@ -1,0 +1,25 @@
+// Makes one put whose connection breaks after it is applied, and prints the version of its key.
+const net = require('net');
+const { Etcd3 } = require('etcd3');
+
+const [host, port] = process.argv[2].split(':');
+const links = [];
+const proxy = net.createServer(downstream => {
+  const upstream = net.connect(port, host);
+  for (const socket of [downstream, upstream]) socket.on('error', () => {});
+  downstream.pipe(upstream).pipe(downstream);
+  links.push({ downstream, upstream });
+});
+
+proxy.listen(0, '127.0.0.1', async () => {
+  const observer = new Etcd3({ hosts: process.argv[2] });
+  const writer = new Etcd3({ hosts: `127.0.0.1:${proxy.address().port}` });
+  await writer.get('broken');
+  links.forEach(link => link.upstream.unpipe());
+  const put = writer.put('broken').value('value').exec().catch(() => {});
+  while (!(await observer.get('broken').exists()));
+  links.forEach(link => link.downstream.destroy());
+  await put;
+  console.log(`version=${(await observer.get('broken').exec()).kvs[0].version}`);
+  process.exit(0);
+});
