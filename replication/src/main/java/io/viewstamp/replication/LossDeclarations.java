@@ -8,7 +8,7 @@ import io.viewstamp.replication.Message.TransferProbe;
  * recovery registers its incarnation with f+1 other members, so one of them tells a member whose disk is an old copy.
  */
 final class LossDeclarations {
-    /** What a group recovery adds to the incarnation of a member that it omits. The member's own recovery adds 1. */
+    /** What a group recovery adds to the incarnation of a member that it omits. The member's own recoveries add far less. */
     private static final long EXCLUSION_INCREMENT = 1 << 20;
 
     private final ReplicaContext context;

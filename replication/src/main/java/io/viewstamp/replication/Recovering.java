@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Recovering implements Role {
     private static final long NONE = -1;
 
+    /** Skips the incarnations of abandoned recoveries, which only members outside the polled quorum may know. */
+    private static final long FORGOTTEN_INCARNATION_INCREMENT = 1 << 10;
+
     private final ReplicaContext context;
     private final long nonce;
     private final RecoveryPoller poller;
@@ -114,7 +117,9 @@ final class Recovering implements Role {
             if (!poller.knowsOwnIncarnation()) {
                 return;
             }
-            context.metadata.incarnations[context.getMembers().indexOf(context.self)]++;
+            context.metadata.incarnations[context.getMembers().indexOf(context.self)] +=
+                    context.incarnationForgotten ? FORGOTTEN_INCARNATION_INCREMENT : 1;
+            context.incarnationForgotten = false;
             context.incarnationChosen = true;
             context.state.persist();
             retryTimer.reset();

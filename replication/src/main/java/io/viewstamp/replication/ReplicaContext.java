@@ -41,6 +41,9 @@ final class ReplicaContext {
     /** False from a restart without recovery until f other members have accepted the incarnation. */
     boolean incarnationConfirmed = true;
 
+    /** True from a start without the latest metadata until a recovery has chosen its incarnation. */
+    boolean incarnationForgotten;
+
     private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
     private List<String> otherMembers = List.of();
     private long otherMembersEpoch = -1;

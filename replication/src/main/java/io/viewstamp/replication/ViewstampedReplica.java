@@ -53,7 +53,9 @@ public final class ViewstampedReplica implements Replica {
         boolean member = configuration.members().contains(host.getNodeName());
         var metadata = new Metadata(configuration, member ? Mode.RECOVERING : Mode.RETIRED);
         metadata.stateLost = true;
-        return new ViewstampedReplica(host, metadata).startEmpty();
+        var replica = new ViewstampedReplica(host, metadata);
+        replica.context.incarnationForgotten = true;
+        return replica.startEmpty();
     }
 
     /** Restarts a replica from disk and executes its committed log. It recovers unless the disk is current. */
@@ -75,6 +77,7 @@ public final class ViewstampedReplica implements Replica {
         if (condition != StoredReplica.Condition.UNVERIFIED) {
             metadata.stateLost = true;
             metadata.declaredLost.clear();
+            context.incarnationForgotten = true;
         }
         switch (metadata.mode) {
             case MEMBER, RECOVERING -> metadata.mode = Mode.RECOVERING;

@@ -40,4 +40,27 @@ class ResumptionTest extends ScriptedGroupTest {
         group.assertConverges("w");
         assertThat(group.countEvents(ProtocolEvent.RECOVERY_STARTED)).isZero();
     }
+
+    /** Only B hears of the incarnations of two recoveries that E never completes. */
+    @Test
+    void abandonedRecoveriesDoNotSupersedeTheRecoveryAfterAWipe() {
+        var five = new TestGroup(1, "A", "B", "C", "D", "E");
+        TestNode node = five.getNode("E");
+        five.dropRule = packet -> packet.from().equals("E")
+                && !packet.to().equals("B")
+                && packet.envelope().incarnation() > 0;
+        for (int count = 0; count < 2; count++) {
+            node.reboot();
+            five.run(100);
+        }
+        five.dropRule = packet -> packet.from().equals("B") || packet.to().equals("B");
+        node.wipe(five.initial);
+        five.run(1_000);
+        assertThat(node.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
+
+        five.heal();
+        raiseView(five, "B", "A", 1);
+        five.assertConverges();
+        assertThat(node.exited).isFalse();
+    }
 }
