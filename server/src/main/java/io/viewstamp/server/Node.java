@@ -21,6 +21,7 @@ import io.viewstamp.storage.UnreadableFileException;
 import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -234,6 +235,7 @@ public final class Node {
         private volatile CompletableFuture<NodeInstance> instance = new CompletableFuture<>();
         private volatile @Nullable NodeInstance durabilityTarget;
         private @Nullable Storage storage;
+        private Map<String, Long> inheritedDeposits = Map.of();
         private boolean closing;
         private long supersessionGraceEndNanos = runtime.getNanoTime();
 
@@ -267,7 +269,11 @@ public final class Node {
         private void openStorage() {
             Watermark position = confirmedPosition;
             executeOpeningStep(
-                    () -> Storage.open(storageOptions, storageEnvironment, this, position), this::onStorageOpened);
+                    () -> {
+                        inheritedDeposits = storageEnvironment.watermarkStore().takeDeposits();
+                        return Storage.open(storageOptions, storageEnvironment, this, position);
+                    },
+                    this::onStorageOpened);
         }
 
         /** Passes the result of {@code blockingStep} to {@code onSuccess} on the control loop, or ends this run. */
@@ -302,6 +308,7 @@ public final class Node {
             }
             NodeInstance created =
                     new NodeInstance(identity, options, runtime, budget, observer, opened.storage(), this);
+            created.getWitnessTable().addDeposits(inheritedDeposits);
             durabilityTarget = created;
             created.start(opened, dataPlane -> new ClusterController(identity, dataPlane));
             instance.complete(created);
@@ -335,6 +342,9 @@ public final class Node {
 
         /** Without a witness, the watermark remains the proof. */
         private void closeStorage(Storage opened, SortedMap<String, String> addressesByWitness) {
+            Map<String, Long> deposits = instance.isDone()
+                    ? instance.resultNow().getWitnessTable().takeUnclaimedDeposits()
+                    : inheritedDeposits;
             runtime.getBlockingExecutor().execute(() -> {
                 try (opened) {
                     if (!addressesByWitness.isEmpty() && opened.writeShutdownRecord(addressesByWitness)) {
@@ -343,6 +353,7 @@ public final class Node {
                                 identity.name(),
                                 addressesByWitness.keySet());
                     }
+                    storageEnvironment.watermarkStore().storeDeposits(deposits);
                 } catch (IOException | RuntimeException e) {
                     LOG.warn("Cannot close the storage of node {}: {}", identity.name(), e.toString());
                 }

@@ -29,6 +29,7 @@ import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.server.transport.TransportListener;
+import io.viewstamp.server.transport.WitnessTable;
 import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StoredGroup;
 import java.io.IOException;
@@ -221,6 +222,10 @@ public final class NodeInstance {
         } else {
             transport.getControlLoop().execute(() -> getControlPlane().handOver(onDone));
         }
+    }
+
+    WitnessTable getWitnessTable() {
+        return transport.getWitnessTable();
     }
 
     /** See {@link ControlPlane#chooseWitnesses}. */

@@ -8,6 +8,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -16,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +41,7 @@ public final class MappedWatermarkStore implements WatermarkStore {
     private static final String WATERMARK_FILE_NAME = "watermark";
     private static final String PREPARED_FILE_NAME = "watermark.tmp";
     private static final String CLAIM_FILE_NAME = "watermark.claim";
+    private static final String DEPOSIT_FILE_PREFIX = "watermark.deposit-";
     private static final String OWNER_FILE_PREFIX = "watermark.owner-";
 
     private final Path directory;
@@ -96,6 +101,7 @@ public final class MappedWatermarkStore implements WatermarkStore {
                 if (!file.equals(ownerFile)) {
                     LOG.warn("Discarding the sync watermark of another node in runtime directory {}", directory);
                     delete();
+                    takeDeposits();
                     Files.delete(file);
                 }
             }
@@ -184,6 +190,35 @@ public final class MappedWatermarkStore implements WatermarkStore {
         }
         writeOrDeleteFile(CLAIM_FILE_NAME, new Watermark(0, runId, newClaimId));
         return newClaimId;
+    }
+
+    /** Each file is named after its node, and has the format of a watermark. */
+    @Override
+    public void storeDeposits(Map<String, Long> runIdsByNode) throws IOException {
+        for (Map.Entry<String, Long> deposit : runIdsByNode.entrySet()) {
+            writeOrDeleteFile(
+                    DEPOSIT_FILE_PREFIX + URLEncoder.encode(deposit.getKey(), UTF_8),
+                    new Watermark(0, deposit.getValue(), 0));
+        }
+    }
+
+    @Override
+    public Map<String, Long> takeDeposits() throws IOException {
+        Map<String, Long> runIdsByNode = new TreeMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, DEPOSIT_FILE_PREFIX + "*")) {
+            for (Path file : files) {
+                String name = file.getFileName().toString();
+                Watermark deposit = readFile(name);
+                Files.delete(file);
+                if (deposit != null) {
+                    runIdsByNode.put(
+                            URLDecoder.decode(name.substring(DEPOSIT_FILE_PREFIX.length()), UTF_8), deposit.runId());
+                }
+            }
+        } catch (NoSuchFileException e) {
+            LOG.debug("Runtime directory {} was deleted", directory, e);
+        }
+        return runIdsByNode;
     }
 
     /** One aligned store, which a killed process cannot leave half done. */

@@ -1,6 +1,7 @@
 package io.viewstamp.storage;
 
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,14 @@ public interface WatermarkStore {
         }
 
         @Override
+        public void storeDeposits(Map<String, Long> runIdsByNode) {}
+
+        @Override
+        public Map<String, Long> takeDeposits() {
+            return Map.of();
+        }
+
+        @Override
         public void advance(long frameSequence) {}
 
         @Override
@@ -57,6 +66,12 @@ public interface WatermarkStore {
      * newClaimId}. The id ends before any replica starts, so it never lets a second process resume.
      */
     long reserveClaimId(long runId, long newClaimId) throws IOException;
+
+    /** Leaves the unclaimed shutdowns that this stopped node has witnessed to its next process. */
+    void storeDeposits(Map<String, Long> runIdsByNode) throws IOException;
+
+    /** Returns and deletes the stored deposits, so that only one process can ever confirm them. */
+    Map<String, Long> takeDeposits() throws IOException;
 
     /** Atomically updates the position in the watermark that {@link #activatePrepared} set, without a system call. */
     void advance(long frameSequence);

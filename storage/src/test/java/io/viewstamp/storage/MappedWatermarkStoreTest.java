@@ -7,6 +7,7 @@ import io.viewstamp.storage.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +69,18 @@ class MappedWatermarkStoreTest {
         store.activatePrepared();
         store.advance(2);
         assertThat(store.read()).isNull();
+    }
+
+    @Test
+    void handsDepositsToOneProcessOfTheSameNode() throws IOException {
+        Map<String, Long> runIdsByNode = Map.of("b", 21L, "zone/c", -23L);
+        store.storeDeposits(runIdsByNode);
+        reopenStore("a");
+        assertThat(store.takeDeposits()).isEqualTo(runIdsByNode);
+        assertThat(store.takeDeposits()).isEmpty();
+        store.storeDeposits(runIdsByNode);
+        reopenStore("d");
+        assertThat(store.takeDeposits()).isEmpty();
     }
 
     private void reopenStore(String nodeName) throws IOException {

@@ -28,6 +28,9 @@ public final class WitnessClient {
     /** A closed connection may have lost a confirmation. After this many, the witness's process has ended. */
     private static final int MAX_CLOSED_COUNT = 3;
 
+    /** Without a reboot of this machine, the witnesses are probably starting too, and have kept their deposits. */
+    private static final int MAX_CLOSED_COUNT_WITHOUT_REBOOT = 30;
+
     private final String nodeName;
     private final String advertisedAddress;
     private final NodeRuntime runtime;
@@ -89,12 +92,14 @@ public final class WitnessClient {
         private final long deadlineNanos = runtime.getNanoTime() + CLAIM_TIMEOUT_NANOS;
         private final Set<String> witnesses;
         private final int quorumSize;
+        private final int maxClosedCount;
         private final Consumer<Boolean> callback;
         private final Set<String> confirmingWitnesses = new TreeSet<>();
         private int failedCount;
 
         Claim(ShutdownRecord.Pending shutdown, Consumer<Boolean> callback) {
             this.callback = callback;
+            maxClosedCount = shutdown.confirmedLocally() ? MAX_CLOSED_COUNT_WITHOUT_REBOOT : MAX_CLOSED_COUNT;
             witnesses = shutdown.record().addressesByWitness().keySet();
             // The runtime directory also confirms only once, so it can break a tie.
             quorumSize = shutdown.confirmedLocally() ? Math.ceilDiv(witnesses.size(), 2) : witnesses.size() / 2 + 1;
@@ -107,7 +112,7 @@ public final class WitnessClient {
             WitnessCall.start(runtime, address, hello, getRemainingNanos(), outcome -> {
                 int closedCount = previousClosedCount + (outcome == Outcome.CLOSED ? 1 : 0);
                 boolean replied = outcome == Outcome.ACCEPTED || outcome == Outcome.REJECTED;
-                if (replied || closedCount == MAX_CLOSED_COUNT || getRemainingNanos() <= RETRY_DELAY_NANOS) {
+                if (replied || closedCount == maxClosedCount || getRemainingNanos() <= RETRY_DELAY_NANOS) {
                     recordResult(hello.getExpectedNodeName(), outcome == Outcome.ACCEPTED);
                 } else {
                     runtime.getControlLoop()

@@ -4,11 +4,12 @@ import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.server.api.NodeObserver;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The clean shutdowns of other nodes that this node has witnessed. It must never be stored: an old copy of it would
- * confirm a shutdown twice. Thread-safe.
+ * The clean shutdowns of other nodes that this node has witnessed. It must never be on a disk, because an old copy
+ * would confirm a shutdown twice. A stopped process hands it to exactly one successor. Thread-safe.
  */
 public final class WitnessTable {
     static final int MAX_NODE_COUNT = 4096;
@@ -21,6 +22,23 @@ public final class WitnessTable {
 
     public synchronized void setObserver(NodeObserver observer) {
         this.observer = observer;
+    }
+
+    /** Takes over from a stopped process, before this one accepts connections. */
+    public synchronized void addDeposits(Map<String, Long> runIdsByNode) {
+        runIdsByNode.forEach((node, runId) -> depositsByNode.put(node, new Deposit(runId, null)));
+    }
+
+    /** Empties the table, and returns the run ids that nobody has claimed, by node. */
+    public synchronized Map<String, Long> takeUnclaimedDeposits() {
+        Map<String, Long> runIdsByNode = new TreeMap<>();
+        depositsByNode.forEach((node, deposit) -> {
+            if (deposit.claimId == null) {
+                runIdsByNode.put(node, deposit.runId);
+            }
+        });
+        depositsByNode.clear();
+        return runIdsByNode;
     }
 
     /** Called when this node begins to stop, so that nodes which stop together keep their watermarks. */

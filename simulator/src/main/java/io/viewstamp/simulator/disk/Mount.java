@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,18 @@ public final class Mount implements DataDirectory, WatermarkStore {
     @Override
     public long reserveClaimId(long runId, long newClaimId) {
         return getDisk().claimIdsByRunId.computeIfAbsent(runId, _ -> newClaimId);
+    }
+
+    @Override
+    public void storeDeposits(Map<String, Long> runIdsByNode) {
+        getDisk().deposits = runIdsByNode;
+    }
+
+    @Override
+    public Map<String, Long> takeDeposits() {
+        Map<String, Long> runIdsByNode = getDisk().deposits;
+        disk.deposits = Map.of();
+        return runIdsByNode;
     }
 
     public void create(Watermark watermark) {

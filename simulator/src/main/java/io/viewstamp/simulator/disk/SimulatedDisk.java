@@ -29,6 +29,8 @@ public final class SimulatedDisk {
     private final Set<String> damagedFiles = new TreeSet<>();
     final Map<Long, Long> claimIdsByRunId = new TreeMap<>();
 
+    Map<String, Long> deposits = Map.of();
+
     @Nullable
     Watermark preparedWatermark;
 
@@ -109,6 +111,7 @@ public final class SimulatedDisk {
         watermark = null;
         preparedWatermark = null;
         claimIdsByRunId.clear();
+        deposits = Map.of();
         unsyncedChanges.removeIf(_ -> random.nextBoolean());
         syncDirectory();
         files.clear();
