@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
+import io.viewstamp.server.budget.HeapCorrection;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.netty.NettyRuntime;
 import io.viewstamp.server.netty.SocketAddresses;
@@ -63,7 +64,11 @@ public final class Server implements AutoCloseable {
                 storageOptions,
                 environment,
                 runtime,
-                new NodeBudget(name, options.limits(), () -> DiskSpace.measureDirectory(options.dataDirectory())),
+                new NodeBudget(
+                        name,
+                        options.limits(),
+                        () -> DiskSpace.measureDirectory(options.dataDirectory()),
+                        HeapCorrection.createProbe(options.limits())),
                 TimingLog.startIfEnabled(options.observer(), runtime.getReplicaLoops()));
     }
 
