@@ -9,6 +9,7 @@ import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,14 @@ final class ClientTable {
             }
         });
         return nextNumbers;
+    }
+
+    List<Long> findLeastRecentClientIds(int count) {
+        return clients.keySet().longStream().limit(count).boxed().toList();
+    }
+
+    boolean hasClient(long clientId) {
+        return clients.containsKey(clientId);
     }
 
     void unregister(long clientId) {

@@ -1,7 +1,7 @@
 package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.Command;
-import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.format.LogEntry;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -18,9 +18,8 @@ final class ResultEvictor {
 
     private static final int MIN_RESULT_BYTES = 1024;
 
-    /** Executes on no release, since its request number is below its lowest pending number. */
-    private static final Command UNEXECUTED_COMMAND =
-            Command.newBuilder().setTxn(TxnRequest.getDefaultInstance()).build();
+    private static final int MIN_CLIENT_COUNT = 256;
+    private static final long LAST_REQUEST_NUMBER = Long.MAX_VALUE - 1;
 
     private final ServiceContext context;
     private final NamespaceState state;
@@ -28,15 +27,47 @@ final class ResultEvictor {
     private final LogWriter log;
     private Long2LongMap nextNumbersByClientId = Long2LongMaps.EMPTY_MAP;
     private long lastCheckMillis;
+    private int admittedClientCount;
+    private long lastEvictedClientId;
 
     ResultEvictor(ServiceContext context, NamespaceState state, ServingClock clock, LogWriter log) {
         this.context = context;
         this.state = state;
         this.clock = clock;
         this.log = log;
+        this.admittedClientCount = state.clients.getClientCount();
     }
 
     void tick() {
+        evictSurplusClients();
+        discardIdleResults();
+    }
+
+    /** A deletion needs a registration, so none is refused. Beyond the reserve, each displaces the least recent client. */
+    private void evictSurplusClients() {
+        int surplusCount = state.clients.getClientCount() - Math.max(MIN_CLIENT_COUNT, admittedClientCount);
+        if (surplusCount <= 0 || context.findMemberShortage(HeapSizes.CLIENT_BYTES, true) == null) {
+            admittedClientCount = state.clients.getClientCount();
+        } else if (!state.clients.hasClient(lastEvictedClientId)) {
+            for (long clientId : state.clients.findLeastRecentClientIds(surplusCount)) {
+                if (submitWrite(clientId, LAST_REQUEST_NUMBER, LAST_REQUEST_NUMBER)) {
+                    lastEvictedClientId = clientId;
+                }
+            }
+        }
+    }
+
+    /** Discards the results below {@code lowestPendingNumber}. If {@code number} is not below it, also unregisters the client. */
+    private boolean submitWrite(long clientId, long number, long lowestPendingNumber) {
+        return log.submit(LogEntry.newBuilder()
+                .setWrite(Write.newBuilder()
+                        .setClientId(clientId)
+                        .setRequestNumber(number)
+                        .setLowestPendingNumber(lowestPendingNumber)
+                        .setCommand(Command.newBuilder().setUnregisterClient(Empty.getDefaultInstance()))));
+    }
+
+    private void discardIdleResults() {
         if (clock.getElapsedMillis() - lastCheckMillis < INTERVAL_MILLIS) {
             return;
         }
@@ -47,12 +78,7 @@ final class ResultEvictor {
         for (Long2LongMap.Entry client : nextNumbersByClientId.long2LongEntrySet()) {
             long nextNumber = client.getLongValue();
             if (earlierNumbers.get(client.getLongKey()) == nextNumber) {
-                log.submit(LogEntry.newBuilder()
-                        .setWrite(Write.newBuilder()
-                                .setClientId(client.getLongKey())
-                                .setRequestNumber(nextNumber - 1)
-                                .setLowestPendingNumber(nextNumber)
-                                .setCommand(UNEXECUTED_COMMAND)));
+                submitWrite(client.getLongKey(), nextNumber - 1, nextNumber);
             }
         }
     }

@@ -60,6 +60,7 @@ final class WriteCost {
             case PUT -> cost.addPut(command.getPut());
             case DELETE_RANGE -> cost.addDeletion(command.getDeleteRange());
             case TXN -> cost.addTransaction(command.getTxn());
+            case REGISTER_CLIENT -> cost.effectBytes = HeapSizes.CLIENT_BYTES;
             default -> cost.effectBytes = growthBytes;
         }
         return cost;

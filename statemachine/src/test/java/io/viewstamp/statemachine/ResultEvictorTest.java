@@ -25,6 +25,24 @@ class ResultEvictorTest {
     }
 
     @Test
+    void registrationsBeyondTheReserveDisplaceTheLeastRecentClients() {
+        for (int index = 0; index < 1000; index++) {
+            group.execute(Requests.registerClient());
+        }
+        Response first = deleteWithPreviousValue();
+        group.advanceTime(100);
+        long stateBytes = group.backup.getStateBytes();
+        group.freeBytes = 0;
+        for (int index = 0; index < 1000; index++) {
+            group.execute(Requests.registerClient());
+        }
+        group.advanceTime(100);
+
+        assertThat(group.backup.getStateBytes()).isEqualTo(stateBytes);
+        assertThat(deleteWithPreviousValue()).isEqualTo(first);
+    }
+
+    @Test
     void resultStaysWhileMemorySuffices() {
         Response first = deleteWithPreviousValue();
         group.advanceTime(60_000);

@@ -26,7 +26,11 @@ public record DiskSpace(long totalBytes, long freeBytes) {
 
     /** Keeps space for a second copy of {@code dataBytes}, which checkpoints and a restart write before they delete. */
     long getLimitBytes(long dataBytes) {
-        return Math.max(0, totalBytes - Math.min(MIN_FREE_BYTES, totalBytes / 4) - dataBytes);
+        return Math.max(0, totalBytes - getWalBytes() - dataBytes);
+    }
+
+    long getWalBytes() {
+        return Math.min(MIN_FREE_BYTES, totalBytes / 4);
     }
 
     /** Returns how much live log fits beside the next checkpoint, which has {@code checkpointBytes}. */

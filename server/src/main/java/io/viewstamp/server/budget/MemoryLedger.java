@@ -62,6 +62,7 @@ public final class MemoryLedger {
 
     private volatile DiskSpace disk = DiskSpace.UNLIMITED;
     private volatile long storageQueueBytes;
+    private volatile long unmeasuredBytes;
     private volatile MemoryPlan plan;
     private volatile LogLimits logLimits = LogLimits.UNLIMITED;
     private CapacityReport report;
@@ -124,12 +125,24 @@ public final class MemoryLedger {
 
     /** Returns true unless the entries since the last update, and {@code addedBytes} of heap, may exhaust the node. */
     public boolean canReceiveEntries(long addedBytes) {
-        return receivedBytes.get() + addedBytes / MemoryPlan.COPY_COUNT < plan.getReceivableBytes();
+        return receivedBytes.get() < plan.getReceivableBytes(addedBytes + unmeasuredBytes);
     }
 
     /** Returns true unless they may bring the state to the most that the node can load. */
     public boolean canEnlargeState(long addedBytes) {
-        return receivedBytes.get() + addedBytes < plan.getFreeCatchUpBytes();
+        // A byte of state takes two on the disk.
+        long diskBytes = (getDiskLimitBytes() + disk.getWalBytes() / 2 - disk.getUsedBytes()) / 2;
+        return receivedBytes.get() + addedBytes < Math.min(diskBytes, plan.getFreeCatchUpBytes() - unmeasuredBytes);
+    }
+
+    /** Returns true if replicas may be refusing entries only because checkpoints are not decoded yet. */
+    public boolean isWaitingForLoads() {
+        return unmeasuredBytes > 0 && unmeasuredBytes >= plan.getSpareBytes() / 2;
+    }
+
+    /** Returns false if a checkpoint of this size would fill the disk, and so stop the WAL of all groups. */
+    public boolean canStoreFile(long fileBytes) {
+        return fileBytes < disk.freeBytes();
     }
 
     public void onEntriesReceived(long bytes) {
@@ -240,6 +253,9 @@ public final class MemoryLedger {
                 budget.getLimits().heapBytes(),
                 usage.add(new ReplicaUsage(correctionBytes, 0, 0, 0)),
                 disk.getLogLimitBytes(largestSnapshotBytes));
+        unmeasuredBytes = accounts.values().stream()
+                .mapToLong(account -> account.unmeasuredBytes)
+                .sum();
         receivedBytes.set(0);
         if (report.getWindowBytes() > 0) {
             windowOpenNanos = nowNanos;
@@ -325,6 +341,10 @@ public final class MemoryLedger {
         Set<String> primaries = new HashSet<>();
         accounts.values().forEach(account -> primaries.add(account.primary));
         primaries.remove("");
+        long windowBytes = plan.getWindowBytes(freeBytes);
+        if (unmeasuredBytes > Math.max(0, plan.getLimitBytes() - plan.getUsedBytes())) {
+            windowBytes = Math.min(windowBytes, plan.getLoadingWindowBytes());
+        }
         int writerCount = Math.clamp(primaries.size(), 1, MAX_CONCURRENT_LARGE_WRITE_COUNT);
         return capacity.setReserveBytes(reserveBytes)
                 .setPressure(MemoryPressure.newBuilder()
@@ -332,7 +352,7 @@ public final class MemoryLedger {
                         .setAvailableWriteBytes(plan.getSpareBytes() / writerCount)
                         .setMaxWriteBytes(plan.getSettledSpareBytes() / writerCount)
                         .setRefusesEntries(accounts.values().stream().anyMatch(account -> account.refusesEntries)))
-                .setWindowBytes(plan.getWindowBytes(freeBytes) / Math.max(1, primaries.size()))
+                .setWindowBytes(windowBytes / Math.max(1, primaries.size()))
                 .setGroupHistoryBytes(computeGroupHistoryBytes())
                 .build();
     }

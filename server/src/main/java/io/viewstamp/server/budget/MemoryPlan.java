@@ -126,7 +126,7 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     }
 
     MemoryPressure.Level getPressureLevel() {
-        if (getReceivableBytes() <= 0) {
+        if (getReceivableBytes(0) <= 0) {
             return MemoryPressure.Level.EXHAUSTED;
         }
         return getSpareBytes() < getPercent(LOW_SPARE_PERCENT) || getFreeLogBytes() < getMaxLogBytes() / 4
@@ -134,10 +134,15 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
                 : MemoryPressure.Level.NORMAL;
     }
 
-    /** Returns the size of the entries that would exhaust the node. */
-    long getReceivableBytes() {
+    /** Returns the window while checkpoints that are not decoded yet may take all the free memory. */
+    long getLoadingWindowBytes() {
+        return getPercent(1) / 4;
+    }
+
+    /** Returns the size of the entries that would exhaust the node, if it had {@code addedBytes} more in its heap. */
+    long getReceivableBytes(long addedBytes) {
         return Math.min(
-                (getThrottleBytes() + getPercent(EXHAUSTION_PERCENT) - usage.getTotalBytes()) / COPY_COUNT,
+                (getThrottleBytes() + getPercent(EXHAUSTION_PERCENT) - usage.getTotalBytes() - addedBytes) / COPY_COUNT,
                 getMaxLogBytes() + getMaxLogBytes() / 8 - usage.logBytes());
     }
 

@@ -7,6 +7,7 @@ public final class ReplicaAccount {
     volatile ReplicaUsage usage = ReplicaUsage.NONE;
     volatile String primary = "";
     volatile boolean refusesEntries;
+    volatile long unmeasuredBytes;
     final AtomicLong executedBytes = new AtomicLong();
 
     ReplicaAccount() {}
@@ -23,6 +24,11 @@ public final class ReplicaAccount {
     /** Tells the primaries whether this replica lacks the memory for its group's log. */
     public void setRefusesEntries(boolean refusesEntries) {
         this.refusesEntries = refusesEntries;
+    }
+
+    /** Sets by how much the state may prove larger than its usage, once its checkpoint is decoded. */
+    public void setUnmeasuredBytes(long bytes) {
+        unmeasuredBytes = bytes;
     }
 
     public ReplicaUsage getUsage() {

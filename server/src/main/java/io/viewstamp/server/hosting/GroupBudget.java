@@ -22,6 +22,9 @@ final class GroupBudget {
     /** A paged list that needs half of the group's history has this long to finish before the other half is written. */
     private static final long LISTING_GRACE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Of a checkpoint with the smallest keys. */
+    private static final int MAX_HEAP_TO_FILE_RATIO = 3;
+
     private final long groupId;
     private final HostedGroup group;
     private final MemoryLedger ledger;
@@ -97,6 +100,11 @@ final class GroupBudget {
                 usage,
                 primary,
                 Math.max(executedBytes, usage.getSnapshotBytes() - getUsage().getSnapshotBytes()));
+        boolean isMeasured = service != null
+                || (loader != null && loader.isPostponed())
+                || downloads.getHeapBytes(group.getLog().getCheckpointOpNumber()) > 0;
+        account.setUnmeasuredBytes(
+                isMeasured ? 0 : Math.max(0, MAX_HEAP_TO_FILE_RATIO * checkpoints.getCheckpointBytes() - stateBytes));
         account.setRefusesEntries(entryFilter.isStuck(group.getNanoTime()));
         executedBytes = 0;
 
@@ -163,7 +171,7 @@ final class GroupBudget {
         long nowNanos = group.getNanoTime();
         transfers.onMessage(sender, message, group.getLog().getCheckpointOpNumber(), nowNanos);
         if (message instanceof Message.CheckpointOffer offer) {
-            return downloads.tryReserve(offer.sizeBytes()) ? message : null;
+            return ledger.canStoreFile(offer.sizeBytes()) && downloads.tryReserve(offer.sizeBytes()) ? message : null;
         }
         // The replica appends nothing of a Prepare that leaves a gap, or that it has already.
         if (message instanceof Message.Prepare prepare) {

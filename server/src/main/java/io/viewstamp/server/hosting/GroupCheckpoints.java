@@ -3,6 +3,7 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.server.budget.MemoryLedger;
+import io.viewstamp.server.budget.ReplicaUsage;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.NamespaceService;
 import io.viewstamp.statemachine.Snapshot;
@@ -82,7 +83,8 @@ final class GroupCheckpoints implements Checkpoints {
         boolean due = (replica.getLogBytesSinceCheckpoint() >= thresholdBytes
                         || freesMemory(replica, minLogBytes)
                         || shortensReplay(service))
-                && replica.getCommitNumber() > log.getCheckpointOpNumber();
+                && replica.getCommitNumber() > log.getCheckpointOpNumber()
+                && fitsOnDisk(replica);
         awaitedService = due ? service : null;
         if (due) {
             long opNumber = replica.getCommitNumber();
@@ -112,6 +114,13 @@ final class GroupCheckpoints implements Checkpoints {
                 && (obsoleteBytes > group.getBudget().getUsage().getSnapshotBytes()
                         || (group.getNanoTime() - snapshotNanos >= CATCH_UP_INTERVAL_NANOS
                                 && group.getCapacity().hasMemberThatRefusesEntries()));
+    }
+
+    /** A transfer may keep an earlier file. Without a checkpoint the log reaches its limit, and only small writes proceed. */
+    private boolean fitsOnDisk(Replica replica) {
+        ReplicaUsage usage = group.getBudget().getUsage();
+        return ledger.canStoreFile(usage.historyBytes()
+                + Math.min(usage.stateBytes(), checkpointBytes + replica.getLogBytesSinceCheckpoint()));
     }
 
     /** A short entry may compare or delete a whole range, so the size of the log does not bound the time of its replay. */

@@ -16,7 +16,8 @@ final class LoadScheduler {
 
     private LoadScheduler() {}
 
-    static void startNextLoader(Collection<HostedGroup> groups) {
+    /** @param isUrgent a recovery may be waiting for the loads */
+    static void startNextLoader(Collection<HostedGroup> groups, boolean isUrgent) {
         HostedGroup oldest = null;
         long oldestAgeNanos = -1;
         int startedCount = 0;
@@ -31,7 +32,9 @@ final class LoadScheduler {
         }
         if (oldest != null
                 && startedCount < MAX_STARTED_COUNT
-                && (oldestAgeNanos >= MAX_DELAY_NANOS || groups.stream().noneMatch(HostedGroup::isRecovering))) {
+                && (isUrgent
+                        || oldestAgeNanos >= MAX_DELAY_NANOS
+                        || groups.stream().noneMatch(HostedGroup::isRecovering))) {
             oldest.getState().startLoader();
         }
     }

@@ -214,7 +214,7 @@ public final class ReplicaLoop {
     }
 
     void startNextLoader() {
-        LoadScheduler.startNextLoader(groups.values());
+        LoadScheduler.startNextLoader(groups.values(), context.ledger().isWaitingForLoads());
     }
 
     /** Returns how long this loop has been stalled. Only the control loop may call it. */

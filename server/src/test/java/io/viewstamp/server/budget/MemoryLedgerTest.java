@@ -51,6 +51,17 @@ class MemoryLedgerTest {
     }
 
     @Test
+    void undecodedCheckpointsKeepANodeFromCatchingUp() {
+        long windowBytes = reportUsage(140, 0, 0).getWindowBytes();
+        assertThat(ledger.canEnlargeState(0) && ledger.canReceiveEntries(0)).isTrue();
+        ledger.openAccount(1).setUnmeasuredBytes(300 * MEBIBYTE);
+
+        assertThat(reportUsage(140, 0, 0).getWindowBytes()).isBetween(1L, windowBytes / 10);
+        assertThat(ledger.canEnlargeState(0) || ledger.canReceiveEntries(0)).isFalse();
+        assertThat(ledger.isWaitingForLoads()).isTrue();
+    }
+
+    @Test
     void pausedMemberDelaysWritesOnlyBriefly() {
         MemberCapacity member = ledger.getMember("n2");
         member.decodeReport(reportUsage(250, 50, 150).toByteString());

@@ -1,6 +1,7 @@
 package io.viewstamp.simulator.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -24,9 +25,12 @@ import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -166,6 +170,34 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertStateStaysWithinHeap(backup);
         assertThat(cluster.getNode(backup).countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED))
                 .isBetween(1, 2);
+    }
+
+    @Test
+    void pausedBackupStaysBehindIfItsDiskIsTooSmall() {
+        startCluster();
+        String backup = backups.getFirst();
+        cluster.getNode(backup).setDiskSpace(new DiskSpace(HEAP_BYTES, HEAP_BYTES / 2));
+        cluster.runForMillis(1000);
+        runDuringPause(
+                backup, () -> IntStream.range(0, 45).forEach(index -> client.put("key" + index, VALUE.repeat(10))));
+
+        assertStateStaysWithinHeap(backup);
+    }
+
+    @Test
+    @ExpectedFailure("The balancer moves no replica away from a full node while other nodes have room")
+    void fullNodeIsRelievedByALargerOne() {
+        cluster = ScriptedCluster.startInitialized(4, seed);
+        cluster.runForMillis(120_000);
+        client = new ScriptedClient(cluster, "worker");
+        cluster.restartWithLimits(LIMITS, List.of(client.findPrimary()));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        for (int index = 0; index < 300; index++) {
+            client.await(client.namespace.putAsync("key" + index, VALUE).exceptionally(_ -> 0L));
+        }
+        cluster.runForMillis(300_000);
+
+        assertThatCode(() -> client.put("new", VALUE)).doesNotThrowAnyException();
     }
 
     @Test

@@ -1,9 +1,7 @@
 package io.viewstamp.testkit.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
@@ -13,12 +11,12 @@ import io.viewstamp.client.NotAppliedException;
 import io.viewstamp.client.OutcomeUnknownException;
 import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.ViewstampClient;
-import io.viewstamp.testkit.etcd.EtcdClient;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.DiskFault;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testkit.etcd.EtcdClient;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.testkit.proxy.LinkFault;
 import java.time.Duration;
@@ -38,6 +36,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills three nodes with {@link RandomBursts}, and keeps them full while nodes, disks and clients stall or restart. The
@@ -85,16 +86,24 @@ class RandomLoadTest {
         }
 
         void checkKeys() {
-            assertThat(namespace.list("checked/").entries().stream().map(Entry::keyString)).containsAll(acknowledgedKeys).noneMatch(refusedKeys::contains);
+            assertThat(namespace.list("checked/").entries().stream().map(Entry::keyString))
+                    .containsAll(acknowledgedKeys)
+                    .noneMatch(refusedKeys::contains);
         }
     }
 
     @Test
     void noNodeExitsAndNothingAcknowledgedIsLost() throws InterruptedException, ExecutionException {
-        ClusterOptions options = new ClusterOptions(3).setHeapMegabytes(HEAP_MEGABYTES).setEtcdApi(true).setProxied(true).setDiskFaults(true);
+        ClusterOptions options = new ClusterOptions(3)
+                .setHeapMegabytes(HEAP_MEGABYTES)
+                .setEtcdApi(true)
+                .setProxied(true)
+                .setDiskFaults(true);
         try (LocalCluster cluster = LocalCluster.start(options)) {
             NAMESPACES.forEach(name -> cluster.createNamespace(name, 3));
-            List<CheckedWriter> writers = NAMESPACES.stream().map(name -> new CheckedWriter(cluster.getClient().getNamespace(name))).toList();
+            List<CheckedWriter> writers = NAMESPACES.stream()
+                    .map(name -> new CheckedWriter(cluster.getClient().getNamespace(name)))
+                    .toList();
             runLoad(cluster, writers);
             LOG.info("outcomes: {}", countsByOutcome);
 
@@ -118,12 +127,14 @@ class RandomLoadTest {
         }
     }
 
-    private void runLoad(LocalCluster cluster, List<CheckedWriter> writers) throws InterruptedException, ExecutionException {
+    private void runLoad(LocalCluster cluster, List<CheckedWriter> writers)
+            throws InterruptedException, ExecutionException {
         List<Future<?>> workers = new ArrayList<>();
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             for (int index = 0; index < WORKER_COUNT; index++) {
                 SplittableRandom workerRandom = random.split();
-                ClientBuilder builder = index % 2 == 0 ? cluster.newClientBuilder() : cluster.newProxiedClientBuilder(SLOW_CLIENT);
+                ClientBuilder builder =
+                        index % 2 == 0 ? cluster.newClientBuilder() : cluster.newProxiedClientBuilder(SLOW_CLIENT);
                 String etcdEndpoint = cluster.getEtcdEndpoints().get(index % 3);
                 workers.add(executor.submit(() -> sendBursts(workerRandom, builder, etcdEndpoint)));
             }
@@ -134,8 +145,13 @@ class RandomLoadTest {
                 }
             })));
             try {
-                Polling.waitUntil("a node to be full", WAIT_TIMEOUT, () -> hasBeenFull() || !cluster.getUnexpectedExits().isEmpty());
-                for (int index = 0; index < FAULT_COUNT && cluster.getUnexpectedExits().isEmpty(); index++) {
+                Polling.waitUntil(
+                        "a node to be full",
+                        WAIT_TIMEOUT,
+                        () -> hasBeenFull() || !cluster.getUnexpectedExits().isEmpty());
+                for (int index = 0;
+                        index < FAULT_COUNT && cluster.getUnexpectedExits().isEmpty();
+                        index++) {
                     injectFault(cluster, index);
                 }
             } finally {
@@ -148,7 +164,8 @@ class RandomLoadTest {
     }
 
     private boolean hasBeenFull() {
-        return refusals.stream().anyMatch(message -> message.contains("memory_bytes") && !message.contains("required="));
+        return refusals.stream()
+                .anyMatch(message -> message.contains("memory_bytes") && !message.contains("required="));
     }
 
     private void injectFault(LocalCluster cluster, int index) throws InterruptedException {
@@ -157,7 +174,10 @@ class RandomLoadTest {
             case 0 -> node.pause();
             case 1 -> cluster.getProxy().isolate(SLOW_CLIENT);
             case 2 -> node.getDisk().setFault(DiskFault.STALLED);
-            case 3 -> cluster.getProxy().setFaultBothWays(List.of(SLOW_CLIENT), List.of(FaultProxy.ANY), LinkFault.ofBandwidth(200_000));
+            case 3 ->
+                cluster.getProxy()
+                        .setFaultBothWays(
+                                List.of(SLOW_CLIENT), List.of(FaultProxy.ANY), LinkFault.ofBandwidth(200_000));
             case 4 -> node.kill();
             default -> node.reboot();
         }
@@ -168,9 +188,13 @@ class RandomLoadTest {
     }
 
     private void sendBursts(SplittableRandom workerRandom, ClientBuilder builder, String etcdEndpoint) {
-        try (ViewstampClient client = builder.timeout(CALL_TIMEOUT).build(); EtcdClient etcd = EtcdClient.createWithOwnLoop(etcdEndpoint, "")) {
+        try (ViewstampClient client = builder.timeout(CALL_TIMEOUT).build();
+                EtcdClient etcd = EtcdClient.createWithOwnLoop(etcdEndpoint, "")) {
             while (!isStopped) {
-                RandomBursts bursts = new RandomBursts(workerRandom, client.getNamespace(NAMESPACES.get(workerRandom.nextInt(NAMESPACES.size()))), etcd);
+                RandomBursts bursts = new RandomBursts(
+                        workerRandom,
+                        client.getNamespace(NAMESPACES.get(workerRandom.nextInt(NAMESPACES.size()))),
+                        etcd);
                 boolean grows = workerRandom.nextBoolean() && !hasBeenFull();
                 (grows ? bursts.startGrowth() : bursts.startBurst()).forEach(this::recordOutcome);
             }
