@@ -180,7 +180,7 @@ public final class NamespaceService implements GroupService {
     @Override
     public boolean tryHandle(ClientRequest request, Caller caller) {
         try {
-            RequestValidator.validate(request, caller);
+            validateRequest(request, caller);
             if (GroupService.needsPrimary(request) && request.getBodyCase() != Request.BodyCase.GET_SESSION) {
                 return getPrimary().tryHandle(request, caller);
             } else {
@@ -199,6 +199,17 @@ public final class NamespaceService implements GroupService {
             caller.sendFailure(request.id(), exception.getFailure());
         }
         return true;
+    }
+
+    private void validateRequest(ClientRequest request, Caller caller) {
+        try {
+            RequestValidator.validate(request, caller);
+        } catch (RequestException exception) {
+            if (primary != null && request.getBodyCase() == Request.BodyCase.WRITE) {
+                primary.skipRequestNumber(request.toMessage().getWrite());
+            }
+            throw exception;
+        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.viewstamp.protocol.RenewSessionsResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.KeyWriteResponse;
@@ -130,6 +131,20 @@ final class Primary {
         backlog.addWrite(log.getLastOpNumber(), cost);
         countRevocation(command, 1);
         return true;
+    }
+
+    /**
+     * Logs a failing command under the number of an invalid write, so that the writes behind it are in order. If the log has no
+     * room, their client sends them again.
+     */
+    void skipRequestNumber(Write write) {
+        RequestValidator.validateNumbers(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());
+        LogEntry entry = LogEntry.newBuilder()
+                .setWrite(write.toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
+                .build();
+        if (write.getClientId() != 0 && context.tryChargeWrite(entry.getSerializedSize(), false)) {
+            log.submit(entry, null, null);
+        }
     }
 
     private boolean tryChargeWrite(WriteCost cost, boolean isEssential) {

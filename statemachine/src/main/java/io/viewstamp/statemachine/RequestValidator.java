@@ -86,7 +86,7 @@ final class RequestValidator {
         }
     }
 
-    private static void validateNumbers(long clientId, long number, long lowestPendingNumber) {
+    static void validateNumbers(long clientId, long number, long lowestPendingNumber) {
         if (clientId != 0) {
             checkBounds("request_number", number, 1, Long.MAX_VALUE - 1);
             checkBounds(

@@ -30,7 +30,7 @@ final class WriteAdmission {
     private static final int MAX_LOCK_BYTES = 2048;
 
     /** Fails on every release, and is stored as the result of its request number. */
-    private static final Command FAILING_COMMAND = Command.newBuilder()
+    static final Command FAILING_COMMAND = Command.newBuilder()
             .setCompact(CompactRequest.newBuilder().setRevision(Long.MAX_VALUE))
             .build();
 

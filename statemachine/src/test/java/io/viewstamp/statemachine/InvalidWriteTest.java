@@ -1,0 +1,46 @@
+package io.viewstamp.statemachine;
+
+import static io.viewstamp.statemachine.Requests.toBytes;
+import static io.viewstamp.statemachine.Requests.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.Request;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InvalidWriteTest {
+    private static Request.Builder createPut(long clientId, long requestNumber, String key) {
+        Request.Builder request =
+                write(Command.newBuilder().setPut(PutRequest.newBuilder().setKey(toBytes(key))));
+        request.getWriteBuilder()
+                .setClientId(clientId)
+                .setRequestNumber(requestNumber)
+                .setLowestPendingNumber(1);
+        return request;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void invalidWriteFailsAtOnceAndLeavesNoGapInItsPipeline(boolean isAtInitialLevel) {
+        TestGroup group = isAtInitialLevel ? TestGroup.createActiveAtInitialLevel() : TestGroup.createActive();
+        long clientId = group.execute(Command.newBuilder().setRegisterClient(Empty.getDefaultInstance()))
+                .getClientId();
+
+        assertThat(group.send(createPut(clientId, 1, ""))
+                        .getOnlyResponse()
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.INVALID_ARGUMENT);
+        assertThat(group.send(createPut(clientId, 2, "k".repeat(5000)))
+                        .getOnlyResponse()
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.LIMIT_EXCEEDED);
+        assertThat(group.call(createPut(clientId, 3, "key")).getWrite().getRevision())
+                .isEqualTo(2);
+    }
+}
