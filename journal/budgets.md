@@ -63,3 +63,9 @@ collections in 85 s, with pauses of up to 124 ms on a loaded machine. The alert 
 
 A state transfer kept its source's log until 88% of the heap was in use, which is also where writes are refused. `MemoryBudgetTest` then saw 66 refusals on a node whose
 state was at 59% of its limit. The pin now ends at 85%, where writes are only delayed.
+
+## Later changes
+
+Testers ended nodes in over twenty ways that this design did not cover. The present limits, and their reasons, are in
+[the slow member](bug-paused-node-exhausts-heap.md), [overwrites](bug-overwrites-exhaust-heap.md), [kept values](bug-keep-value-exhausts-heap.md) and
+[transfers](bug-transfer-restarts-on-full-node.md).

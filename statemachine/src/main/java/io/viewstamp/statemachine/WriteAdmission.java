@@ -53,7 +53,7 @@ final class WriteAdmission {
     WriteCost admitWrite(LogEntry.Builder entry, Caller caller, int featureLevel) {
         Write write = entry.getWrite();
         Command command = write.getCommand();
-        WriteCost cost = estimateCost(command);
+        WriteCost cost = estimateCost(write);
         // Deleting a namespace needs writes to the catalog.
         String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
         if (shortage == null) {
@@ -70,7 +70,7 @@ final class WriteAdmission {
         if (featureLevel >= 2) {
             entry.setRefusal(lastRefusal);
         }
-        return WriteCost.estimateCommand(FAILING_COMMAND, 0, state, backlog);
+        return estimateCost(entry.getWrite());
     }
 
     /** Returns the cost of an entry that another member has logged, and adds the entry to the backlog. */
@@ -80,22 +80,22 @@ final class WriteAdmission {
         }
         KeyWrite write = KeyWrite.tryDecode(entry);
         WriteCost cost =
-                write == null ? estimateCost(decodeCommand(entry)) : WriteCost.estimateKeyWrite(write, state, backlog);
+                write == null ? estimateCost(decodeWrite(entry)) : WriteCost.estimateKeyWrite(write, state, backlog);
         backlog.addWrite(0, cost);
         return cost.getBytes();
     }
 
     /** An entry of the replication protocol has no command, and a malformed one fails the replica only once it commits. */
-    private static Command decodeCommand(byte[] entry) {
+    private static Write decodeWrite(byte[] entry) {
         try {
-            return LogEntries.decode(entry).getWrite().getCommand();
+            return LogEntries.decode(entry).getWrite();
         } catch (IllegalStateException e) {
-            return Command.getDefaultInstance();
+            return Write.getDefaultInstance();
         }
     }
 
-    private WriteCost estimateCost(Command command) {
-        return WriteCost.estimateCommand(command, estimateGrowth(command, false), state, backlog);
+    private WriteCost estimateCost(Write write) {
+        return WriteCost.estimateWrite(write, estimateGrowth(write.getCommand(), false), state, backlog);
     }
 
     /** Returns true for a deletion, and for a command of a session, an election or a lock. */
@@ -244,9 +244,13 @@ final class WriteAdmission {
     }
 
     private long estimateRecordGrowth(PutRequest put, boolean subtractReplaced) {
-        int bytes = HeapSizes.estimateRecord(
-                Records.HEADER_BYTES + put.getKey().size() + put.getValue().size(), put.getSessionId() != 0);
+        int length = Records.HEADER_BYTES + put.getKey().size() + put.getValue().size();
         byte[] replaced = subtractReplaced ? state.keys.tree.get(put.getKey().toByteArray()) : null;
-        return replaced == null ? bytes : Math.max(0, bytes - HeapSizes.estimateRecord(replaced));
+        if (replaced == null) {
+            return HeapSizes.estimateRecord(length, put.getSessionId() != 0);
+        }
+        long sessionId = put.getKeepSession() ? Records.getSessionId(replaced) : put.getSessionId();
+        int bytes = HeapSizes.estimateRecord(put.getKeepValue() ? replaced.length : length, sessionId != 0);
+        return Math.max(0, bytes - HeapSizes.estimateRecord(replaced));
     }
 }

@@ -9,6 +9,7 @@ import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import java.util.HashMap;
 import java.util.List;
@@ -53,9 +54,10 @@ final class WriteCost {
     }
 
     /** @param growthBytes the state that the command adds, if it is not an operation on keys */
-    static WriteCost estimateCommand(Command command, long growthBytes, NamespaceState state, WriteBacklog backlog) {
+    static WriteCost estimateWrite(Write write, long growthBytes, NamespaceState state, WriteBacklog backlog) {
         WriteCost cost = new WriteCost(state, backlog);
-        cost.entryBytes = command.getSerializedSize();
+        cost.entryBytes = write.getSerializedSize();
+        Command command = write.getCommand();
         switch (command.getBodyCase()) {
             case PUT -> cost.addPut(command.getPut());
             case DELETE_RANGE -> cost.addDeletion(command.getDeleteRange());

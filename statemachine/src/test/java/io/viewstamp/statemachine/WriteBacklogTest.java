@@ -50,6 +50,22 @@ class WriteBacklogTest {
     }
 
     @Test
+    void fullNodeRefusesAPutThatEnlargesAKeyAndKeepsItsValueOrSession() {
+        long sessionId = group.openSession(10_000);
+        group.execute(Requests.put("persistent", "x".repeat(200)));
+        group.execute(Requests.putEphemeral("ephemeral", "", sessionId));
+        group.isCallerNode = false;
+        group.freeBytes = 0;
+        Command.Builder attachment = putKeepingValue("persistent");
+        attachment.getPutBuilder().setSessionId(sessionId);
+        Command.Builder enlargement = Requests.put("ephemeral", "x".repeat(64));
+        enlargement.getPutBuilder().setKeepSession(true);
+
+        assertThat(group.getFailureCode(attachment)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        assertThat(group.getFailureCode(enlargement)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+    }
+
+    @Test
     void cachedResultCounts() {
         group.execute(Requests.put("key", LARGE_VALUE));
         Command.Builder txn = Requests.executeAll(Requests.put("own", ""));

@@ -1,0 +1,23 @@
+# A slow or paused full node exits, and again at each start
+
+**Found by:** CI, where `full-nodes --small` failed intermittently, and an independent tester (a model).
+
+**Symptom.** A node exited with `OutOfMemoryError` during a fill. The scenario failed in 4 of 8 runs on a busy machine, and in 8 of 8 with n3 paused
+for 0.5 s of every 0.8 s during the fills.
+
+**Cause.** Primaries ignore the window of a silent member after 400 ms, and its capacity while it is unreachable. The member accepted every Prepare.
+The limits also left no slack for the WAL's queue and the young generation.
+
+**Fix.** `EntryFilter` estimates the effect of each received entry, and accepts only the prefix that fits. It always passes on the commit number. It
+accepts an entry that stays uncommitted, since the group then needs this member and a compaction may be behind the entry. A member that stays behind
+says so in its capacity report. Its primaries then trim their logs and write a checkpoint after a deletion, because the member could never reach that
+deletion through the log. Until its own checkpoints are decoded, a restarted node assumes three times their file size. The plan keeps a slack of 48
+MiB and 5%, within 15 to 25% of the heap.
+
+Rejected by reasoning: counting a member's lag against its free memory on the primary. Several primaries spend the same room, and a multiple of the
+lag would refuse writes to nodes with plenty.
+
+**Test.** `MemoryPressureTest.pausedBackup...`, `MemoryLedgerTest`.
+
+**Cost.** New keys are refused at 60 to 70% of the heap instead of 75%; the scenario stores about 117 MB instead of 146 MB. Backups decode each entry
+twice.
