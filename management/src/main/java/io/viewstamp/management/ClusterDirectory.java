@@ -73,6 +73,12 @@ public interface ClusterDirectory {
     /** Returns the target of {@link PlacementControl#setTargetMembers} that is in progress, or an empty list. */
     List<String> getTargetMembers(long groupId);
 
+    /** Announces that the new group {@code successorId} may replace {@code replacedId} at any time; 0 withdraws that. */
+    void setReplacedGroup(long successorId, long replacedId);
+
+    /** Returns the undeleted groups that {@link #setReplacedGroup} has announced for {@code groupId}. */
+    List<Long> getSuccessorIds(long groupId);
+
     /** Returns a summary of the gossip state, for {@link #encodeGossipDifferences} on another node. */
     ByteString summarizeGossip();
 

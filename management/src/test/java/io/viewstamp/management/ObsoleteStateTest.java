@@ -41,4 +41,20 @@ class ObsoleteStateTest {
 
         assertThat(cluster.getRunningNodes()).noneMatch(node -> node.contactedAddresses.contains(seed.address));
     }
+
+    @Test
+    void emptySuccessorOfARemovedNodeIsActiveWhateverItsClock() {
+        TestNode node = cluster.getNode(4);
+        node.kill();
+        manager.setNodeIntent(node.name, NodeIntent.REMOVED);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        node.wipeDisk();
+        node.wallClockOffsetMicros = -120_000_000;
+        node.start();
+        node.manager.onPeerConnected("n0", cluster.getNode(0).address, manager.getClusterId());
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(manager.findMember(node.name).intent()).isEqualTo(NodeIntent.ACTIVE);
+    }
 }

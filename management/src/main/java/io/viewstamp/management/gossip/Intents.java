@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** What operators have asked for. The last writer wins; a lost intent delays a move but endangers no data. */
 public final class Intents {
@@ -17,6 +18,7 @@ public final class Intents {
     private final EntryStore store;
     private final Map<String, NodeIntentEntry> nodeIntents = new HashMap<>();
     private final Map<Long, TargetEntry> targets = new HashMap<>();
+    private final Map<Long, Long> replacedIdsBySuccessorId = new TreeMap<>();
     private BalancerEntry balancer = BalancerEntry.getDefaultInstance();
 
     public Intents(ManagerHost host, EntryStore store) {
@@ -30,6 +32,8 @@ public final class Intents {
 
     public void applyEntry(TargetEntry entry) {
         targets.put(entry.getGroupId(), entry);
+        replacedIdsBySuccessorId.compute(
+                entry.getGroupId(), (_, _) -> entry.getReplacedGroupId() == 0 ? null : entry.getReplacedGroupId());
     }
 
     public void applyEntry(BalancerEntry entry) {
@@ -65,10 +69,14 @@ public final class Intents {
         return entry.getDraining() ? NodeIntent.DRAINING : NodeIntent.ACTIVE;
     }
 
-    public void setNodeIntent(String node, NodeIntent intent, long version) {
+    public void setNodeIntent(String node, NodeIntent intent, long version, long processId) {
+        if (version <= getNodeIntentVersion(node)) {
+            return;
+        }
         store.publishEntry(Entry.newBuilder()
                 .setNodeIntent(NodeIntentEntry.newBuilder()
                         .setNode(node)
+                        .setProcessId(processId)
                         .setVersion(version)
                         .setDraining(intent == NodeIntent.DRAINING)
                         .setRemoved(intent == NodeIntent.REMOVED)));
@@ -84,6 +92,25 @@ public final class Intents {
             throw new IllegalArgumentException("members=" + members + " must be 3 or 5 distinct nodes");
         }
         publishTarget(groupId, version, members);
+    }
+
+    public List<Long> getSuccessorIds(long groupId) {
+        return replacedIdsBySuccessorId.entrySet().stream()
+                .filter(entry -> entry.getValue() == groupId)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public void setReplacedGroup(long successorId, long replacedId) {
+        store.publishEntry(Entry.newBuilder()
+                .setTarget(TargetEntry.newBuilder()
+                        .setGroupId(successorId)
+                        .setVersion(createVersion(getTargetVersion(successorId)))
+                        .setReplacedGroupId(replacedId)));
+    }
+
+    public long getReplacedGroupId(long successorId) {
+        return getTargetEntry(successorId).getReplacedGroupId();
     }
 
     /** Ends the known target with the next version, so that a later target that is still spreading prevails. */

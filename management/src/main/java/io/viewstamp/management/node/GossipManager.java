@@ -311,12 +311,28 @@ public final class GossipManager implements Manager {
 
     @Override
     public void setNodeIntent(String node, NodeIntent intent, long version) {
-        intents.setNodeIntent(node, intent, version);
+        MemberEntry member = membership.findEntry(node);
+        intents.setNodeIntent(node, intent, version, member == null ? 0 : member.getProcessId());
     }
 
     @Override
     public void setTargetMembers(long groupId, List<String> members, long version) {
         intents.setTargetMembers(groupId, members, version);
+    }
+
+    @Override
+    public void setReplacedGroup(long successorId, long replacedId) {
+        intents.setReplacedGroup(successorId, replacedId);
+    }
+
+    @Override
+    public List<Long> getSuccessorIds(long groupId) {
+        return intents.getSuccessorIds(groupId).stream()
+                .filter(successorId -> {
+                    GroupDescriptor successor = directory.findDescriptor(successorId);
+                    return successor == null || !successor.deleted();
+                })
+                .toList();
     }
 
     @Override
@@ -392,7 +408,14 @@ public final class GossipManager implements Manager {
             }
             case NODE_INTENT -> onNodeIntentChanged(entry.getNodeIntent());
             case TARGET -> {
+                long previousReplacedId =
+                        intents.getReplacedGroupId(entry.getTarget().getGroupId());
                 intents.applyEntry(entry.getTarget());
+                GroupDescriptor replaced = directory.findDescriptor(
+                        Math.max(previousReplacedId, entry.getTarget().getReplacedGroupId()));
+                if (replaced != null && !replaced.deleted()) {
+                    host.onGroupChanged(replaced);
+                }
                 if (directory.getOwnGroupIds().contains(entry.getTarget().getGroupId())) {
                     placementLoop.runSoon();
                 }
@@ -422,7 +445,9 @@ public final class GossipManager implements Manager {
         if (entry.getNode().equals(settings.name())
                 && entry.getRemoved()
                 && startedEmpty
-                && entry.getVersion() < startMicros) {
+                && (entry.getProcessId() == 0
+                        ? entry.getVersion() < startMicros
+                        : entry.getProcessId() != getProcessId())) {
             setNodeIntent(settings.name(), NodeIntent.ACTIVE);
         }
     }

@@ -13,11 +13,15 @@ import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.DeclareLost;
+import io.viewstamp.server.control.rpc.ControlProto.DigestLog;
+import io.viewstamp.server.control.rpc.ControlProto.DigestLogReply;
 import io.viewstamp.server.control.rpc.ControlProto.ProbeReply;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
+import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.ControlProto.TransferPrimary;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.GroupSuspensions;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the calls of other nodes' control planes. */
@@ -27,6 +31,7 @@ final class CallHandler {
     private final CatalogAcceptor acceptor;
     private final GroupStarter starter;
     private final CatalogHost catalogHost;
+    private final GroupSuspensions suspensions;
     private final KeyExporter exporter;
 
     CallHandler(
@@ -34,7 +39,9 @@ final class CallHandler {
             DataPlane dataPlane,
             CatalogAcceptor acceptor,
             GroupStarter starter,
-            CatalogHost catalogHost) {
+            CatalogHost catalogHost,
+            GroupSuspensions suspensions) {
+        this.suspensions = suspensions;
         this.context = context;
         this.dataPlane = dataPlane;
         this.acceptor = acceptor;
@@ -54,7 +61,9 @@ final class CallHandler {
             case PREPARE_CATALOG -> acceptor.onPrepare(call.getPrepareCatalog()).thenApply(reply::setAccepted);
             case ACCEPT_CATALOG -> acceptor.onAccept(call.getAcceptCatalog()).thenApply(reply::setDone);
             case COMMIT_CATALOG -> acceptor.onCommit(call.getCommitCatalog()).thenApply(reply::setDone);
-            case START_GROUP -> starter.onStartGroup(call.getStartGroup()).thenApply(reply::setDone);
+            case START_GROUP ->
+                starter.onStartGroup(call.getStartGroup(), suspensions::onGroupCreated)
+                        .thenApply(reply::setDone);
             case GROUP_REQUEST -> {
                 CompletableFuture<Response> response = new CompletableFuture<>();
                 dataPlane.callLocalGroup(call.getGroupRequest(), response::complete);
@@ -63,9 +72,9 @@ final class CallHandler {
             case CATALOG_REQUEST -> catalogHost.handle(call.getCatalogRequest()).thenApply(reply::mergeFrom);
             case SURVEY ->
                 ClusterSurvey.answer(context, dataPlane, call.getSurvey())
-                        .thenApply(survey ->
-                                reply.setSurvey(survey.toBuilder().addAllAwaitedNodes(catalogHost.getAwaitedNodes())));
+                        .thenApply(survey -> reply.setSurvey(addControlState(survey)));
             case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
+            case DIGEST_LOG -> digestLog(call.getDigestLog()).thenApply(reply::setLogDigest);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case TRANSFER_PRIMARY -> {
                 TransferPrimary transfer = call.getTransferPrimary();
@@ -82,5 +91,28 @@ final class CallHandler {
                         group -> Futures.awaitCallback(done ->
                                 dataPlane.declareLost(group.getGroupId(), group.getEpoch(), request.getNode(), done)))
                 .thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<DigestLogReply> digestLog(DigestLog request) {
+        CompletableFuture<DigestLogReply> reply = new CompletableFuture<>();
+        dataPlane.digestLog(
+                request.getGroupId(),
+                request.getFirstOpNumber(),
+                request.getLastOpNumber(),
+                found -> reply.complete(
+                        found == null
+                                ? DigestLogReply.getDefaultInstance()
+                                : DigestLogReply.newBuilder()
+                                        .setFirstOpNumber(found.firstOpNumber())
+                                        .setDigest(found.digest())
+                                        .build()));
+        return reply;
+    }
+
+    private SurveyReply.Builder addControlState(SurveyReply survey) {
+        SurveyReply.Builder reply = survey.toBuilder().addAllAwaitedNodes(catalogHost.getAwaitedNodes());
+        reply.getReplicasBuilderList()
+                .forEach(replica -> replica.setUnconfirmed(suspensions.isUnconfirmed(replica.getGroupId())));
+        return reply;
     }
 }

@@ -26,6 +26,7 @@ import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.NodeRpc;
 import io.viewstamp.server.control.rpc.Scheduler;
+import io.viewstamp.server.control.status.GroupSuspensions;
 import io.viewstamp.server.control.status.HealthCheck;
 import io.viewstamp.server.control.status.StatusReporter;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ public final class ClusterController implements ControlPlane {
     private final NodeRpc rpc;
     private final CatalogAcceptor acceptor;
     private final CatalogHost catalogHost;
+    private final GroupSuspensions suspensions;
     private final CallHandler callHandler;
     private final RequestHandler requestHandler;
     private final ControlContext context;
@@ -65,13 +67,15 @@ public final class ClusterController implements ControlPlane {
         GroupStarter starter = new GroupStarter(context, dataPlane);
         this.acceptor = new CatalogAcceptor(context, dataPlane);
         this.catalogHost = new CatalogHost(context, dataPlane, starter);
-        this.callHandler = new CallHandler(context, dataPlane, acceptor, starter, catalogHost);
+        this.suspensions = new GroupSuspensions(context, dataPlane);
+        this.callHandler = new CallHandler(context, dataPlane, acceptor, starter, catalogHost, suspensions);
         this.requestHandler = new RequestHandler(context, manager, acceptor, starter);
     }
 
     @Override
     public void start(Map<String, byte[]> records, List<HostedReplica> replicas) {
         acceptor.restore(records);
+        replicas.forEach(replica -> suspensions.onReplicaChanged(replica.groupId()));
         manager.start(
                 records, replicas.stream().map(ReplicaAdapter::toLocalReplica).toList());
         replicas.forEach(catalogHost::onReplicaChanged);
@@ -85,6 +89,7 @@ public final class ClusterController implements ControlPlane {
     @Override
     public void onPeerConnected(String node, String address, long clusterId) {
         manager.onPeerConnected(node, address, clusterId);
+        suspensions.onPeerConnected(node);
     }
 
     @Override
@@ -97,6 +102,7 @@ public final class ClusterController implements ControlPlane {
     public void onReplicaChanged(HostedReplica replica) {
         manager.onReplicaChanged(ReplicaAdapter.toLocalReplica(replica));
         catalogHost.onReplicaChanged(replica);
+        suspensions.onReplicaChanged(replica.groupId());
     }
 
     @Override
@@ -247,6 +253,8 @@ public final class ClusterController implements ControlPlane {
             }
             if (descriptor.isCatalog()) {
                 dataPlane.schedule(0, catalogHost::reconcile);
+            } else {
+                suspensions.onGroupChanged(descriptor);
             }
         }
 

@@ -46,6 +46,10 @@ class CatalogRecoveryTest {
 
         assertThat(cluster.getStatus("n5", "orders").getNoticesList())
                 .anyMatch(notice -> notice.contains("earlier group " + earlierGroupId));
+        assertThat(cluster.offer(earlierGroupId, List.of("n3", "n4"), Requests.get("key"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.UNAVAILABLE);
         cluster.run("n5", Requests.delete("orders"));
         cluster.runForMillis(2_000);
         assertThat(cluster.resolve("n3", "orders").getFailure().getCode()).isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);

@@ -46,6 +46,7 @@ public final class ScriptedNode {
     private NodeBudget budget;
     private DiskSpace diskSpace = DiskSpace.UNLIMITED;
     private int overloadedCount;
+    private int largestCommandBytes;
     private boolean checkpointDamaged;
 
     ScriptedNode(ScriptedCluster cluster, NodeIdentity identity, SplittableRandom random) {
@@ -68,6 +69,11 @@ public final class ScriptedNode {
             public void onReplicaChanged(long groupId, ReplicaReport report) {
                 cluster.scheduler.printTrace("group " + groupId + " " + report);
                 cluster.replicaListener.accept(identity.name(), groupId);
+            }
+
+            @Override
+            public void onCommandExecuted(long groupId, long opNumber, byte[] command) {
+                largestCommandBytes = Math.max(largestCommandBytes, command.length);
             }
 
             @Override
@@ -113,6 +119,11 @@ public final class ScriptedNode {
     /** Counts the events of all groups and all runs. */
     public int countEvents(ProtocolEvent event) {
         return eventCounts.getOrDefault(event, 0);
+    }
+
+    /** Returns the size of the largest command that any run has executed. */
+    int getLargestCommandBytes() {
+        return largestCommandBytes;
     }
 
     public int getOverloadedCount() {

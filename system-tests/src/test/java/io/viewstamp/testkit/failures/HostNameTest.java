@@ -12,6 +12,7 @@ import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.process.ChildProcesses;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +82,39 @@ class HostNameTest {
             cluster.startNodes(cluster.getNodes());
 
             assertWriteSucceeds(cluster);
+        }
+    }
+
+    @Test
+    void nodesMeetThroughASeedNameThatListsEachNodeItselfFirst() throws IOException {
+        int port;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.11"))) {
+            port = socket.getLocalPort();
+        }
+        Files.writeString(Path.of(hostsFile + "n1"), "127.0.0.11 seeds.test\n127.0.0.12 seeds.test\n");
+        Files.writeString(Path.of(hostsFile + "n2"), "127.0.0.12 seeds.test\n127.0.0.11 seeds.test\n");
+        ClusterOptions options = new ClusterOptions(2)
+                .setInitialize(false)
+                .addJvmOptions("-XX:TieredStopAtLevel=1", hostsOption + "{node}")
+                .addServerArguments("--seeds=seeds.test:" + port);
+        try (LocalCluster cluster = LocalCluster.start(options)) {
+            cluster.getNodes().forEach(LocalNode::kill);
+            for (LocalNode node : cluster.getNodes()) {
+                String address = node.getName().replace("n", "127.0.0.1") + ":" + port;
+                node.getDisk().wipe();
+                node.setAddresses(address, address);
+                node.launch();
+            }
+
+            try (ViewstampClient client = ViewstampClient.builder()
+                    .endpoints("127.0.0.11:" + port)
+                    .timeout(TIMEOUT)
+                    .build()) {
+                Polling.waitUntil(
+                        "n1 to know n2",
+                        TIMEOUT,
+                        () -> client.getAdmin().getStatus().getNodesCount() == 2);
+            }
         }
     }
 

@@ -167,19 +167,20 @@ final class NodeCommands {
     CompletableFuture<Empty> removeLost(String node, RequestBinding binding, long deadlineNanos) {
         AtomicBoolean declared = new AtomicBoolean();
         // Each attempt has its own survey, because the node may return between two attempts.
-        CompletableFuture<List<Reply>> stored = context.scheduler().retry(deadlineNanos, () -> {
-            if (placement.getNodeIntentVersion(node) == binding.getIntentVersion()
-                    && context.requireMember(node).intent() == NodeIntent.REMOVED) {
-                return completedFuture(List.of());
-            }
-            return confirmGroups(node).thenCompose(groups -> {
-                checkLossBinding(node, binding);
-                if (!declared.getAndSet(true)) {
-                    LOG.warn("Declaring node {} lost in {} groups", node, groups.size());
-                }
-                return declareLost(node, groups);
-            });
-        });
+        CompletableFuture<List<Reply>> stored = context.scheduler()
+                .retry(context.scheduler().limitDeadline(deadlineNanos, DETECTION_TIMEOUT_MILLIS), () -> {
+                    if (placement.getNodeIntentVersion(node) == binding.getIntentVersion()
+                            && context.requireMember(node).intent() == NodeIntent.REMOVED) {
+                        return completedFuture(List.of());
+                    }
+                    return confirmGroups(node).thenCompose(groups -> {
+                        checkLossBinding(node, binding);
+                        if (!declared.getAndSet(true)) {
+                            LOG.warn("Declaring node {} lost in {} groups", node, groups.size());
+                        }
+                        return declareLost(node, groups);
+                    });
+                });
         return Futures.recover(stored, failure -> {
                     throw declared.get()
                             ? new ControlException(

@@ -27,7 +27,7 @@ public final class CatalogClient {
      * A deletion or forced recovery that is refused after this long returns to its client, which repeats it. The node does
      * not know whether the operator has interrupted the command.
      */
-    private static final long REFUSAL_TIMEOUT_MILLIS = 5_000;
+    private static final long REFUSAL_TIMEOUT_MILLIS = 1_000;
 
     private final ControlContext context;
 
@@ -163,7 +163,7 @@ public final class CatalogClient {
                 return findPrimary(deadlineNanos).thenCompose(this::sendRequest);
             }
             CompletableFuture<Reply> reply = findPrimary(
-                            context.scheduler().limitDeadline(deadlineNanos, REFUSAL_TIMEOUT_MILLIS))
+                            context.scheduler().limitDeadline(deadlineNanos, CONTACT_TIMEOUT_MILLIS))
                     .thenCompose(this::sendRequest);
             return Futures.recover(
                     reply,

@@ -166,6 +166,14 @@ final class CatalogInventory {
         if (group.deleted()) {
             return completedFuture(true);
         }
+        for (long successorId : context.directory().getSuccessorIds(groupId)) {
+            // The catalog that could have committed this forced recovery is gone.
+            if (complete
+                    && store.isInherited(successorId)
+                    && context.directory().findDescriptor(successorId) == null) {
+                context.directory().setReplacedGroup(successorId, 0);
+            }
+        }
         Collection<ReplicaState> replicas = survey.getReplicas(groupId).values();
         if (replicas.stream().anyMatch(replica -> replica.getInfo().getLifecycle() == Lifecycle.SEALED)) {
             return resumeDeletion(group).thenApply(_ -> true);

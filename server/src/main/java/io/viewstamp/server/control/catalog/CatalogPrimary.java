@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -262,16 +263,28 @@ final class CatalogPrimary {
     /** Queues a request's workflow. If it fails half way, the rest is finished or aborted in the background. */
     private CompletableFuture<Entry> runWorkflow(
             String namespace, long deadlineNanos, Function<Entry, CompletableFuture<Entry>> workflow) {
-        CompletableFuture<Entry> result = inventory
-                .requireDetermined(namespace)
-                .thenCompose(_ -> enqueueWorkflow(namespace, entry -> {
-                    if (scheduler.isExpired(deadlineNanos)) {
-                        throw new ControlException(
-                                FailureCode.UNAVAILABLE,
-                                "an earlier request for namespace " + namespace + " was still running");
-                    }
-                    return workflow.apply(entry);
-                }));
+        CompletableFuture<Entry> result = new CompletableFuture<>();
+        AtomicBoolean started = new AtomicBoolean();
+        ControlException timeout = new ControlException(
+                FailureCode.UNAVAILABLE, "an earlier request for namespace " + namespace + " was still running");
+        // A deletion can take hours, in which the requests behind it would use up MAX_RUNNING_REQUESTS.
+        scheduler.schedule(scheduler.getRemainingMillis(deadlineNanos), () -> {
+            if (!started.get()) {
+                result.completeExceptionally(timeout);
+            }
+        });
+        scheduler.consume(
+                inventory
+                        .requireDetermined(namespace)
+                        .thenCompose(_ -> enqueueWorkflow(namespace, entry -> {
+                            if (result.isDone() || scheduler.isExpired(deadlineNanos)) {
+                                throw timeout;
+                            }
+                            started.set(true);
+                            return workflow.apply(entry);
+                        })),
+                result::complete,
+                result::completeExceptionally);
         return Futures.recover(result, failure -> {
             if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
                 scheduler.schedule(RETRY_DELAY_MILLIS, () -> finishInBackground(namespace));

@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
  * catalog takes over the groups that gossip knows.
  */
 public final class CatalogRecovery {
+    /** Later retries are left to the client, so that they end when the operator interrupts the command. */
+    private static final long BALLOT_TIMEOUT_MILLIS = 2_000;
+
     private final ControlContext context;
     private final CatalogProposer proposer;
     private final GroupStarter starter;
@@ -64,7 +67,10 @@ public final class CatalogRecovery {
         CompletableFuture<Empty> checked = context.isCatalogChosen(generation)
                 ? Futures.completeEmpty()
                 : ForcedRecovery.checkNotServing(context, context.requireCatalog());
-        return checked.thenCompose(_ -> context.scheduler().retry(deadlineNanos, () -> chooseCatalog(generation)))
+        return checked.thenCompose(_ -> context.scheduler()
+                        .retry(
+                                context.scheduler().limitDeadline(deadlineNanos, BALLOT_TIMEOUT_MILLIS),
+                                () -> chooseCatalog(generation)))
                 .thenCompose(catalog -> Futures.explainFailure(
                                 new GroupClient(context, catalog).confirmPrimary(deadlineNanos),
                                 FailureCode.OUTCOME_UNKNOWN,

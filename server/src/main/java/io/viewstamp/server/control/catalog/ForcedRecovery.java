@@ -20,6 +20,7 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterSurvey;
+import io.viewstamp.server.control.status.GossipExchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -148,40 +149,45 @@ final class ForcedRecovery {
 
     /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
     private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
-        return ClusterSurvey.collect(context, List.of(group.groupId())).thenApply(survey -> {
-            Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
+        return ClusterSurvey.collect(context, List.of(group.groupId())).thenCompose(survey -> {
             checkNoPrimary(group, survey);
-            List<Survivor> survivors = new ArrayList<>();
-            for (String node : SurvivingLogs.rankNodes(replicas)) {
-                ReplicaState replica = Objects.requireNonNull(replicas.get(node));
-                if (replica.getLoading()) {
-                    throw new ControlException(
-                            FailureCode.UNAVAILABLE,
-                            "node " + node + " is still loading the state of namespace " + group.namespace());
-                }
-                survivors.add(new Survivor(
-                        node,
-                        replica.getEpoch(),
-                        replica.getLastNormalView(),
-                        replica.getOpNumber(),
-                        replica.getInfo(),
-                        replica.getCopyBytes()));
-            }
-            List<String> unresponsiveMembers = group.members().stream()
-                    .filter(node ->
-                            !survey.hasReplied(node) && context.getNodeNames().contains(node))
-                    .toList();
-            if (survivors.isEmpty() && !unresponsiveMembers.isEmpty()) {
-                throw new ControlException(
-                        FailureCode.FAILED_PRECONDITION,
-                        "no reachable node has data of namespace " + group.namespace() + ", but " + unresponsiveMembers
-                                + " may; restart one of them, or remove them all to continue with an empty namespace");
-            }
-            return survivors.stream().findFirst();
+            return SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId()))
+                    .thenApply(rankedNodes -> selectSurvivor(group, survey, rankedNodes));
         });
     }
 
-    /** Copies the keys, then checks that the old group has not advanced meanwhile. */
+    private Optional<Survivor> selectSurvivor(GroupDescriptor group, ClusterSurvey survey, List<String> rankedNodes) {
+        Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
+        List<Survivor> survivors = new ArrayList<>();
+        for (String node : rankedNodes) {
+            ReplicaState replica = Objects.requireNonNull(replicas.get(node));
+            if (replica.getLoading()) {
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE,
+                        "node " + node + " is still loading the state of namespace " + group.namespace());
+            }
+            survivors.add(new Survivor(
+                    node,
+                    replica.getEpoch(),
+                    replica.getLastNormalView(),
+                    replica.getOpNumber(),
+                    replica.getInfo(),
+                    replica.getCopyBytes()));
+        }
+        List<String> unresponsiveMembers = group.members().stream()
+                .filter(node ->
+                        !survey.hasReplied(node) && context.getNodeNames().contains(node))
+                .toList();
+        if (survivors.isEmpty() && !unresponsiveMembers.isEmpty()) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "no reachable node has data of namespace " + group.namespace() + ", but " + unresponsiveMembers
+                            + " may; restart one of them, or remove them all to continue with an empty namespace");
+        }
+        return survivors.stream().findFirst();
+    }
+
+    /** Copies the keys, fences the old group, and checks that it has not advanced meanwhile. */
     private CompletableFuture<Empty> copySurvivor(
             GroupDescriptor oldGroup, Optional<Survivor> survivor, Entry started) {
         PendingGroup pending = started.record().getPending();
@@ -190,6 +196,7 @@ final class ForcedRecovery {
                 ExportKeys.newBuilder().setGroupId(oldGroup.groupId()).setTargetGroupId(pending.getGroupId());
         return survivor.map(source -> copyKeys(source.node(), export, target))
                 .orElseGet(Futures::completeEmpty)
+                .thenCompose(_ -> fenceGroup(oldGroup, survivor, pending.getGroupId()))
                 .thenCompose(_ -> findSurvivor(oldGroup))
                 .thenApply(latest -> {
                     if (!latest.map(Survivor::clearSize).equals(survivor.map(Survivor::clearSize))) {
@@ -199,6 +206,17 @@ final class ForcedRecovery {
                     }
                     return Empty.getDefaultInstance();
                 });
+    }
+
+    /** The catalog may commit the replacement arbitrarily late, and members that return before that must serve nothing. */
+    private CompletableFuture<Void> fenceGroup(GroupDescriptor group, Optional<Survivor> survivor, long successorId) {
+        context.directory().setReplacedGroup(successorId, group.groupId());
+        return GossipExchange.pushState(context).thenAccept(survey -> {
+            if (survivor.isPresent() && !survey.hasReplied(survivor.get().node())) {
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE, "node " + survivor.get().node() + " did not confirm the fence");
+            }
+        });
     }
 
     private CompletableFuture<Empty> copyKeys(String source, ExportKeys.Builder export, GroupClient target) {

@@ -23,6 +23,7 @@ import io.viewstamp.server.control.rpc.NodeRpc;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** Starts the initial members of a new group. Only this workflow ever starts a replica in STARTUP mode. */
 public final class GroupStarter {
@@ -127,7 +128,7 @@ public final class GroupStarter {
      * since lost its disk. Within one process the request takes effect once: a hosted replica or its tombstone makes it
      * a no-op, and a descriptor proves that the group's creation has ended.
      */
-    public CompletableFuture<Empty> onStartGroup(StartGroup request) {
+    public CompletableFuture<Empty> onStartGroup(StartGroup request, LongConsumer creationListener) {
         long groupId = request.getGroupId();
         String node = context.identity().name();
         if (request.getProcessId() != context.directory().getProcessId()) {
@@ -141,6 +142,7 @@ public final class GroupStarter {
                     FailureCode.UNAVAILABLE,
                     "node " + node + " knows that the creation of group " + groupId + " has ended");
         }
+        creationListener.accept(groupId);
         Configuration configuration = Configuration.createInitial(request.getMembersList());
         return Futures.awaitCallback(done -> localGroups.startInitialReplica(groupId, configuration, done));
     }

@@ -1,5 +1,6 @@
 package io.viewstamp.server.control.catalog;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
@@ -29,6 +30,7 @@ public final class KeyExporter {
     private static final class Export {
         final CompletableFuture<Optional<GroupService>> state = new CompletableFuture<>();
         final long groupId;
+        ByteString firstKey = ByteString.EMPTY;
         int pageCount;
 
         Export(long groupId) {
@@ -55,9 +57,15 @@ public final class KeyExporter {
         int pageCount = ++export.pageCount;
         context.scheduler().schedule(IDLE_TIMEOUT_MILLIS, () -> releaseIfIdle(targetId, pageCount));
         return export.state.thenApply(state -> {
-            List<KeyValue> page = state.orElseThrow(
-                            () -> createFailure("has no loaded replica of group " + request.getGroupId()))
-                    .exportKeys(request.getFromKey(), PAGE_BYTES);
+            GroupService copy =
+                    state.orElseThrow(() -> createFailure("has no loaded replica of group " + request.getGroupId()));
+            if (ByteString.unsignedLexicographicalComparator().compare(request.getFromKey(), export.firstKey) < 0) {
+                throw createFailure("has freed the requested page of group " + request.getGroupId());
+            }
+            // The new group may have a replica on this node, which takes the place of the pages that it has imported.
+            export.firstKey = request.getFromKey();
+            reports.getLedger().shrinkCopy(targetId, copy.discardKeysBefore(export.firstKey));
+            List<KeyValue> page = copy.exportKeys(export.firstKey, PAGE_BYTES);
             if (page.isEmpty()) {
                 releaseExport(targetId);
             }

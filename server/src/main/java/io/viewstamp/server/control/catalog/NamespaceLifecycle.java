@@ -25,6 +25,7 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup
 import io.viewstamp.server.control.rpc.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,9 @@ final class NamespaceLifecycle {
 
     /** The wait for grants is longer by this fraction, which covers the drift between clocks. */
     private static final int CLOCK_DRIFT_DIVISOR = 20;
+
+    /** A group refuses an activation with a longer delay. */
+    private static final long MAX_GRANT_DELAY_MILLIS = TimeUnit.DAYS.toMillis(1);
 
     /** About the heap that a key takes beyond its own bytes and those of its value. */
     private static final long KEY_OVERHEAD_BYTES = 100;
@@ -162,7 +166,7 @@ final class NamespaceLifecycle {
 
     /** Returns the grant delay after an unsealed group that reported {@code successorDelayMillis}, or 0 for nothing. */
     static long limitGrantDelay(long successorDelayMillis) {
-        return Math.clamp(successorDelayMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, Limits.MAX_LOCK_TTL_MILLIS);
+        return Math.clamp(successorDelayMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, MAX_GRANT_DELAY_MILLIS);
     }
 
     static ControlException createNoRestoreFailure(long groupId) {

@@ -1,9 +1,21 @@
 package io.viewstamp.server.control.catalog;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.server.control.rpc.ControlProto.Call;
+import io.viewstamp.server.control.rpc.ControlProto.DigestLog;
+import io.viewstamp.server.control.rpc.ControlProto.DigestLogReply;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import io.viewstamp.server.control.rpc.ControlProto.Reply;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.rpc.NodeRpc;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Ranks the logs of a group that has lost its quorum. See journal/forced-recovery.md. */
 final class SurvivingLogs {
@@ -17,19 +29,77 @@ final class SurvivingLogs {
      * Returns the nodes whose log is not empty and provably contains every entry that any of {@code replicasByNode} has
      * executed. The first one's log would win a view change among them.
      */
-    static List<String> rankNodes(Map<String, ReplicaState> replicasByNode) {
-        long maxCommitNumber = replicasByNode.values().stream()
-                .map(ReplicaState::getCommitNumber)
-                .reduce(0L, Math::max);
-        List<ReplicaState> mostCommitted = replicasByNode.values().stream()
-                .filter(replica -> replica.getCommitNumber() == maxCommitNumber)
+    static CompletableFuture<List<String>> rankNodes(NodeRpc rpc, Map<String, ReplicaState> replicasByNode) {
+        List<String> provenNodes = rankNodes(replicasByNode);
+        List<Map.Entry<String, ReplicaState>> mostCommitted = selectMostCommitted(replicasByNode);
+        List<Map.Entry<String, ReplicaState>> candidates = replicasByNode.entrySet().stream()
+                .filter(entry -> !provenNodes.contains(entry.getKey())
+                        && entry.getValue().getOpNumber()
+                                > mostCommitted.getFirst().getValue().getCommitNumber())
                 .toList();
+        Set<String> matchingNodes = new HashSet<>();
+        return Futures.runAll(
+                        candidates,
+                        candidate -> Futures.runAll(mostCommitted, other -> compareEntries(rpc, candidate, other))
+                                .thenAccept(matches -> {
+                                    if (matches.contains(true)) {
+                                        matchingNodes.add(candidate.getKey());
+                                    }
+                                }))
+                .thenApply(_ -> rankNodes(replicasByNode, matchingNodes));
+    }
+
+    /** Uses only the proofs that follow from the logs' positions. */
+    static List<String> rankNodes(Map<String, ReplicaState> replicasByNode) {
+        return rankNodes(replicasByNode, Set.of());
+    }
+
+    private static List<String> rankNodes(Map<String, ReplicaState> replicasByNode, Set<String> matchingNodes) {
+        List<Map.Entry<String, ReplicaState>> mostCommitted = selectMostCommitted(replicasByNode);
         return replicasByNode.entrySet().stream()
                 .filter(entry -> entry.getValue().getOpNumber() > 0
-                        && mostCommitted.stream().anyMatch(other -> containsCommittedLog(entry.getValue(), other)))
+                        && (matchingNodes.contains(entry.getKey())
+                                || mostCommitted.stream()
+                                        .anyMatch(other -> containsCommittedLog(entry.getValue(), other.getValue()))))
                 .sorted(Map.Entry.comparingByValue(LOG_ORDER.reversed()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private static List<Map.Entry<String, ReplicaState>> selectMostCommitted(Map<String, ReplicaState> replicasByNode) {
+        long maxCommitNumber = replicasByNode.values().stream()
+                .map(ReplicaState::getCommitNumber)
+                .reduce(0L, Math::max);
+        return replicasByNode.entrySet().stream()
+                .filter(entry -> entry.getValue().getCommitNumber() == maxCommitNumber)
+                .toList();
+    }
+
+    /** Compares the entries that only {@code other} has executed, as far as no checkpoint has replaced them. */
+    private static CompletableFuture<Boolean> compareEntries(
+            NodeRpc rpc, Map.Entry<String, ReplicaState> candidate, Map.Entry<String, ReplicaState> other) {
+        DigestLog.Builder range = DigestLog.newBuilder()
+                .setGroupId(other.getValue().getGroupId())
+                .setFirstOpNumber(candidate.getValue().getCommitNumber() + 1)
+                .setLastOpNumber(other.getValue().getCommitNumber());
+        return requestDigest(rpc, other.getKey(), range)
+                .thenCompose(expected -> expected.getDigest().isEmpty()
+                        ? completedFuture(false)
+                        : requestDigest(rpc, candidate.getKey(), range.setFirstOpNumber(expected.getFirstOpNumber()))
+                                .thenApply(expected::equals));
+    }
+
+    private static CompletableFuture<DigestLogReply> requestDigest(NodeRpc rpc, String node, DigestLog.Builder range) {
+        CompletableFuture<DigestLogReply> digest = rpc.call(
+                        node, Call.newBuilder().setDigestLog(range), NodeRpc.UPDATE_TIMEOUT_MILLIS)
+                .thenApply(Reply::getLogDigest);
+        return Futures.recover(digest, failure -> {
+            // A node of an earlier release does not know the call.
+            if (failure.getCode() == FailureCode.INVALID_ARGUMENT) {
+                return completedFuture(DigestLogReply.getDefaultInstance());
+            }
+            throw failure.explainIfRetryable(FailureCode.UNAVAILABLE, "cannot compare the surviving logs");
+        });
     }
 
     /** The length of a log proves nothing: a deposed primary holds other entries at the same op-numbers. */

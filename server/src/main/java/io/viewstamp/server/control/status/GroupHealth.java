@@ -95,8 +95,22 @@ public final class GroupHealth {
                 .setQuotaBytes(primary.getInfo().getQuotaBytes());
         switch (primary.getInfo().getLifecycle()) {
             case CREATED -> status.setWaitingFor("its activation by the catalog's primary");
-            case SEALED -> status.setDeleting(true).setWaitingFor("its grants to expire, because it is being deleted");
-            default -> status.setServing(true);
+            case SEALED ->
+                status.setDeleting(true)
+                        .setWaitingFor("its grants to expire, because it is being deleted; their longest TTL is "
+                                + primary.getInfo().getLongestGrantTtlMillis() + " ms");
+            default -> {
+                if (primary.getUnconfirmed()) {
+                    status.setWaitingFor(
+                            "a majority of all nodes: its members have restarted, and must learn whether a forced recovery has replaced it");
+                } else if (!context.directory()
+                        .getSuccessorIds(descriptor.groupId())
+                        .isEmpty()) {
+                    status.setWaitingFor("the catalog to commit or abort its forced recovery");
+                } else {
+                    status.setServing(true);
+                }
+            }
         }
         return status;
     }

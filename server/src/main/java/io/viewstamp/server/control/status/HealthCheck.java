@@ -112,6 +112,9 @@ public final class HealthCheck {
         if (local.getLoading()) {
             return "is loading its state";
         }
+        if (local.getUnconfirmed()) {
+            return "waits for a majority of all nodes";
+        }
         if (primary == null) {
             return "has no serving primary";
         }

@@ -1,0 +1,162 @@
+package io.viewstamp.server.control.status;
+
+import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.server.api.ControlPlane;
+import io.viewstamp.server.api.DataPlane;
+import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.rpc.ControlProto.Survey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps clients from a local replica whose group may have a successor: if its name has a later group, if a forced
+ * recovery is about to commit, or while the replica is unconfirmed.
+ *
+ * <p>A forced recovery can replace a group while its majority is down, and that majority can restart behind a partition.
+ * So a replica is <em>unconfirmed</em> until this process has merged the gossip state of a confirmed member of its group, or
+ * that of a majority of all nodes. Replication and the control plane's requests are not affected.
+ */
+public final class GroupSuspensions {
+    private static final long POLL_INTERVAL_MILLIS = 50;
+    private static final long REPEAT_DELAY_MILLIS = 250;
+    private static final int MAX_NODES_PER_POLL = 8;
+
+    private final ControlContext context;
+    private final DataPlane dataPlane;
+    private final Set<Long> localGroupIds = new HashSet<>();
+    private final Set<Long> unconfirmedGroupIds = new TreeSet<>();
+    private final Set<String> repliedNodes = new HashSet<>();
+    // The nodes with a call in progress, or with one that has just ended.
+    private final Set<String> polledNodes = new HashSet<>();
+    private boolean majorityReplied;
+    private boolean polling;
+
+    public GroupSuspensions(ControlContext context, DataPlane dataPlane) {
+        this.context = context;
+        this.dataPlane = dataPlane;
+        repliedNodes.add(context.identity().name());
+    }
+
+    /** A survey can report a replica before {@link #onReplicaChanged} has. */
+    public boolean isUnconfirmed(long groupId) {
+        return !majorityReplied
+                && !ControlPlane.isCatalogGroup(groupId)
+                && (unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId));
+    }
+
+    /** A group that this process creates has no earlier history. */
+    public void onGroupCreated(long groupId) {
+        localGroupIds.add(groupId);
+    }
+
+    public void onReplicaChanged(long groupId) {
+        GroupDescriptor group = context.directory().findDescriptor(groupId);
+        if (ControlPlane.isCatalogGroup(groupId) || (group != null && group.deleted()) || !localGroupIds.add(groupId)) {
+            return;
+        }
+        if (!majorityReplied) {
+            unconfirmedGroupIds.add(groupId);
+            if (!polling) {
+                polling = true;
+                context.scheduler().schedule(0, () -> pollNodes(0));
+            }
+        }
+        updateSuspension(groupId);
+    }
+
+    public void onGroupChanged(GroupDescriptor group) {
+        if (group.deleted() && localGroupIds.remove(group.groupId())) {
+            unconfirmedGroupIds.remove(group.groupId());
+            // The collection follows the deletion on the replica's loop, so no request reaches the replica in between.
+            dataPlane.collectReports(_ -> dataPlane.setSuspension(group.groupId(), null));
+        }
+        GroupDescriptor current = context.directory().findDescriptor(group.namespace());
+        if (current != null) {
+            updateSuspension(current.groupId());
+            context.directory().getEarlierGroups(current).forEach(earlier -> updateSuspension(earlier.groupId()));
+        }
+    }
+
+    /** A node that has just started need not wait for its next poll. */
+    public void onPeerConnected(String node) {
+        if (!unconfirmedGroupIds.isEmpty() && !repliedNodes.contains(node)) {
+            pollNode(node);
+        }
+    }
+
+    private void pollNodes(int maxNonMemberCount) {
+        checkMajority();
+        polling = !unconfirmedGroupIds.isEmpty();
+        if (!polling) {
+            return;
+        }
+        Set<String> nodes = new TreeSet<>();
+        unconfirmedGroupIds.stream()
+                .map(context.directory()::findDescriptor)
+                .filter(Objects::nonNull)
+                .forEach(group -> nodes.addAll(group.members()));
+        // The members usually suffice, and a connection to every node is costly in a large cluster.
+        List<String> others = new ArrayList<>(context.getNodeNames());
+        others.removeIf(node -> repliedNodes.contains(node) || polledNodes.contains(node));
+        Collections.shuffle(others, context.scheduler().getRandom());
+        nodes.addAll(others.subList(0, Math.min(others.size(), maxNonMemberCount)));
+        nodes.remove(context.identity().name());
+        nodes.stream().filter(node -> !polledNodes.contains(node)).forEach(this::pollNode);
+        context.scheduler().schedule(POLL_INTERVAL_MILLIS, () -> pollNodes(MAX_NODES_PER_POLL));
+    }
+
+    private void pollNode(String node) {
+        polledNodes.add(node);
+        context.scheduler()
+                .consume(
+                        GossipExchange.pullState(
+                                context, List.of(node), Survey.newBuilder().addAllGroupIds(unconfirmedGroupIds)),
+                        survey -> {
+                            context.scheduler().schedule(REPEAT_DELAY_MILLIS, () -> polledNodes.remove(node));
+                            if (survey.hasReplied(node)) {
+                                repliedNodes.add(node);
+                                survey.getRunningReplicas(node).stream()
+                                        .filter(replica -> !replica.getUnconfirmed())
+                                        .forEach(replica -> confirmGroup(replica.getGroupId()));
+                                checkMajority();
+                            }
+                        },
+                        _ -> polledNodes.remove(node));
+    }
+
+    private void checkMajority() {
+        List<String> nodes = context.getNodeNames();
+        // A node without a catalog has yet to learn which nodes exist.
+        majorityReplied |= context.findCatalog() != null
+                && 2 * nodes.stream().filter(repliedNodes::contains).count() > nodes.size();
+        if (majorityReplied) {
+            List.copyOf(unconfirmedGroupIds).forEach(this::confirmGroup);
+        }
+    }
+
+    private void confirmGroup(long groupId) {
+        if (unconfirmedGroupIds.remove(groupId)) {
+            updateSuspension(groupId);
+        }
+    }
+
+    private void updateSuspension(long groupId) {
+        GroupDescriptor group = context.directory().findDescriptor(groupId);
+        GroupDescriptor current = group == null ? null : context.directory().findDescriptor(group.namespace());
+        String reason = null;
+        if (unconfirmedGroupIds.contains(groupId)) {
+            reason = "node " + context.identity().name() + " has not reached a majority of the nodes since its start";
+        } else if (localGroupIds.contains(groupId) && current != null && current.groupId() > groupId) {
+            reason = "namespace " + current.namespace() + " has the later group_id=" + current.groupId();
+        } else if (localGroupIds.contains(groupId)
+                && !context.directory().getSuccessorIds(groupId).isEmpty()) {
+            reason = "a forced recovery of group_id=" + groupId + " waits for the catalog";
+        }
+        dataPlane.setSuspension(groupId, reason);
+    }
+}

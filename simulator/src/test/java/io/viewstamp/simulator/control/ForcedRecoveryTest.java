@@ -1,0 +1,204 @@
+package io.viewstamp.simulator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ForcedRecoveryTest {
+    @Test
+    void replacedMajorityRefusesClientsAfterARestartBehindAPartition() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1);
+        cluster.run("n1", Requests.move("_catalog", "n3", "n4", "n5"));
+        long groupId = createNamespaceAndKillMajority(cluster);
+        cluster.run("n3", Requests.forceRecovery("orders"));
+
+        assertRefusalBehindPartition(cluster, groupId);
+
+        assertThat(cluster.getStatus("n1", "orders").getWaitingFor()).contains("a majority of all nodes");
+        cluster.partition();
+        cluster.waitUntilHealthy("default", "orders");
+        assertThat(cluster.offer(groupId, List.of("n1"), Requests.get("key"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "Members that were down during a forced recovery serve the replaced group if they restart behind a partition with a majority of the nodes that they know")
+    void replacedMajorityOfAllNodesRefusesClientsAfterARestartBehindAPartition() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = createNamespaceAndKillMajority(cluster);
+        List.of("n4", "n5").forEach(node -> cluster.addNode(node, List.of("n3")));
+        cluster.runForMillis(10_000);
+        List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
+
+        assertRefusalBehindPartition(cluster, groupId);
+    }
+
+    @Test
+    void groupAmongAMinorityOfTheNodesServesAfterARollingRestart() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(7, 1);
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))
+                .getRoute()
+                .getGroupId();
+        cluster.runForMillis(1_000);
+        cluster.partition("n1", "n2", "n3");
+
+        for (String node : List.of("n1", "n2", "n3")) {
+            cluster.getNode(node).kill();
+            cluster.getNode(node).start();
+            cluster.runForMillis(3_000);
+        }
+
+        assertThat(cluster.put(groupId, "key", "value")).isPositive();
+    }
+
+    private static long createNamespaceAndKillMajority(ScriptedCluster cluster) {
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "value");
+        cluster.runForMillis(1_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        return groupId;
+    }
+
+    private static void assertRefusalBehindPartition(ScriptedCluster cluster, long groupId) {
+        cluster.partition("n1", "n2");
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+        for (Request.Builder request : List.of(Requests.get("key"), Requests.put("key", "lost"))) {
+            assertThat(cluster.offer(groupId, List.of("n1", "n2"), request).hasFailure())
+                    .as("the replaced group refuses")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void restartedPrimaryWinsOverABackupThatHasFetchedAPartOfItsWrites() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n3", "n6"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3", "n4", "n5"))
+                .getRoute()
+                .getGroupId();
+        cluster.runForMillis(1_000);
+        cluster.getNode("n1").stallConnections("n3", 60_000);
+        // The primary stores its commit number only with a later entry.
+        List.of("n2", "n4", "n5").forEach(node -> cluster.getNode(node).stallDisk(200));
+        String value = "v".repeat(50_000);
+        List<CompletableFuture<Response>> writes = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            writes.add(cluster.send("n1", Requests.put("key" + index, value).setGroupId(groupId)));
+        }
+        writes.forEach(write -> ScriptedCluster.requireSuccess(cluster.await(write)));
+
+        ScriptedNode backup = cluster.getNode("n3");
+        cluster.network.limitPacketRate("n3", 1_000);
+        backup.resetConnections();
+        assertThat(cluster.scheduler.runUntil(
+                        () -> backup.getLargestCommandBytes() > value.length(), 10 * Scheduler.SECOND))
+                .isTrue();
+        List.of("n1", "n2", "n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        backup.resetConnections();
+        cluster.getNode("n1").start();
+        cluster.runForMillis(10_000);
+        List<MemberStatus> members = cluster.getStatus("n6", "orders").getMembersList();
+        assertThat(members.get(2).getCommitNumber())
+                .isStrictlyBetween(
+                        members.get(0).getCommitNumber(), members.get(0).getOpNumber());
+
+        long newGroupId =
+                cluster.run("n6", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        IntStream.range(0, 12)
+                .forEach(index ->
+                        assertThat(cluster.getValues(newGroupId, "key" + index)).hasSize(1));
+    }
+
+    @Test
+    void survivorNeedsMemoryForOnlyTwoCopies() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        cluster.restartWithLimits(new ResourceLimits(32 << 20, 1 << 24, 1 << 24, 1000), cluster.getNodeNames());
+        cluster.waitUntilHealthy("default");
+        long groupId = cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        long limitBytes = cluster.getStatus("n1").getNodes(0).getResourcesList().stream()
+                .filter(usage -> usage.getResource().equals("memory_bytes"))
+                .findFirst()
+                .orElseThrow()
+                .getLimit();
+        String value = "v".repeat(100_000);
+        int keyCount = (int) (0.4 * limitBytes / value.length());
+        IntStream.range(0, keyCount).forEach(index -> cluster.put(groupId, "key" + index, value));
+        cluster.runForMillis(5_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+
+        long newGroupId = cluster.run("n3", Requests.forceRecovery("orders").setTimeoutMillis(100_000))
+                .getRoute()
+                .getGroupId();
+
+        IntStream.range(0, keyCount)
+                .forEach(index ->
+                        assertThat(cluster.getValues(newGroupId, "key" + index)).hasSize(1));
+    }
+
+    @Test
+    void lateCommitOfAForcedRecoveryLosesNoWriteOfTheReturnedGroup() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(8, 1);
+        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
+        cluster.run("n1", Requests.transferPrimary("_catalog", "n4"));
+        // The least loaded nodes, n3, n7 and n8, receive the new group.
+        cluster.run("n1", Requests.move("default", "n4", "n5", "n6"));
+        long oldGroupId = createNamespaceAndKillMajority(cluster);
+        AtomicBoolean started = new AtomicBoolean();
+        cluster.replicaListener =
+                (node, groupId) -> started.compareAndSet(false, node.equals("n7") && groupId != oldGroupId);
+        CompletableFuture<Response> recovery =
+                cluster.sendAdmin("n4", Requests.forceRecovery("orders").setTimeoutMillis(10_000));
+        assertThat(cluster.scheduler.runUntil(started::get, 10 * Scheduler.SECOND))
+                .isTrue();
+        List.of("n5", "n6").forEach(node -> cluster.getNode(node).kill());
+        assertThat(cluster.await(recovery).getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(10_000);
+        Response write = cluster.offer(oldGroupId, List.of("n1", "n2", "n3"), Requests.put("key", "later"));
+        String waitingFor = cluster.getStatus("n1", "orders").getWaitingFor();
+        List.of("n5", "n6").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(10_000);
+
+        cluster.waitUntilHealthy("default", "orders");
+        assertThat(cluster.getValues(cluster.resolve("n4", "orders").getRoute().getGroupId(), "key"))
+                .containsExactly(write.hasFailure() ? "value" : "later");
+        assertThat(waitingFor).contains("forced recovery");
+    }
+
+    @Test
+    void nodeLeavesTheRetriesOfARefusedRecoveryToItsClient() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1);
+        cluster.run("n1", Requests.move("_catalog", "n3", "n4", "n5"));
+        cluster.getNode("n5").kill();
+        long groupId = createNamespaceAndKillMajority(cluster);
+        var _ = cluster.sendAdmin("n3", Requests.forceRecovery("orders").setTimeoutMillis(300_000));
+        cluster.runForMillis(4_000);
+
+        cluster.getNode("n5").start();
+        cluster.runForMillis(20_000);
+
+        assertThat(cluster.getStatus("n3", "orders").getGroupId()).isEqualTo(groupId);
+    }
+}
