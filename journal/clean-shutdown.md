@@ -26,6 +26,9 @@ handshake, which already authenticates both nodes. The first release ignores the
 The cost: nodes that stop one after another lose their witnesses, and a group then needs all its members. Before, a majority with
 runtime directories sufficed. A stopping node refuses deposits, so nodes that stop together keep their watermarks.
 
+Later changes: [sequential stops](bug-sequential-stop.md), [interrupted starts](bug-interrupted-start-loses-proof.md) and
+[obsolete disks](bug-obsolete-disk-resumes.md).
+
 ## Gaps in the first design
 
 | Gap | Rule |

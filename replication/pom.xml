@@ -21,5 +21,9 @@
       <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-collections</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package io.viewstamp.replication;
 import static io.viewstamp.replication.StoredReplica.Condition.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,11 +42,23 @@ class ResumptionTest extends ScriptedGroupTest {
         assertThat(group.countEvents(ProtocolEvent.RECOVERY_STARTED)).isZero();
     }
 
-    /** Only B hears of the incarnations of two recoveries that E never completes. */
     @Test
     void abandonedRecoveriesDoNotSupersedeTheRecoveryAfterAWipe() {
+        assertNoExitAfterAbandonedRecoveries(true);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "in a group of five, recoveries that a node abandoned before a rollback of its disk can make it exit once")
+    void abandonedRecoveriesDoNotSupersedeTheRecoveryAfterARollback() {
+        assertNoExitAfterAbandonedRecoveries(false);
+    }
+
+    /** Only B hears of the incarnations of two recoveries that E never completes. */
+    private static void assertNoExitAfterAbandonedRecoveries(boolean wipesDisk) {
         var five = new TestGroup(1, "A", "B", "C", "D", "E");
         TestNode node = five.getNode("E");
+        TestNode.Disk oldDisk = node.durableDisk;
         five.dropRule = packet -> packet.from().equals("E")
                 && !packet.to().equals("B")
                 && packet.envelope().incarnation() > 0;
@@ -54,7 +67,11 @@ class ResumptionTest extends ScriptedGroupTest {
             five.run(100);
         }
         five.dropRule = packet -> packet.from().equals("B") || packet.to().equals("B");
-        node.wipe(five.initial);
+        if (wipesDisk) {
+            node.wipe(five.initial);
+        } else {
+            node.restart(oldDisk, StoredReplica.Condition.UNVERIFIED);
+        }
         five.run(1_000);
         assertThat(node.getStatus()).isEqualTo(ReplicaStatus.NORMAL);
 

@@ -1,0 +1,21 @@
+# A dead member was never replaced under large writes
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Under 50 puts of 1 MiB a second, a repair had not ended after 91 s, and ended 0.5 s after the writes did.
+
+**Cause.** The learner had to be within 1 MiB of the commit number, and each commit checked that again and discarded the barrier. Backups
+counted as lagging because of entries that nobody had committed yet. Nothing slowed clients that outran the learner.
+
+**Fix.**
+
+- The learner's lag is checked only when the barrier is appended, and a backup's lag counts committed entries only.
+- While a learner fetches the log, clients may append half as much as it fetches (`LearnerLag`). The limit ends when the learner is unreachable,
+  has made no progress for 5 s, or the change waits for a member anyway. The learner reports after each reply that it has stored.
+- The learner must have reported within 500 ms or since the barrier. On slow disks the barrier is repeated until it has.
+
+My first version allowed the learner half the barrier's age. The simulator found 3 of 500 runs on slow disks in which every barrier ended just too early.
+
+**Test.** `SlowDeviceTest.replacesAMemberUnderContinuousWrites`, which failed before. The first case now ends 9 s after the death, at 60 MB/s.
+
+**Cost.** Writes slow down to half of a slower learner's rate during its catch-up, and wait up to 5 s for one that stalls.

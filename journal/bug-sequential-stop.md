@@ -1,0 +1,25 @@
+# After nodes stop one after another, a running majority may not serve (partly open)
+
+**Found by** the design of [clean shutdowns](clean-shutdown.md), and shown on real processes by an independent tester (a model).
+
+**How it showed.** n1, n2 and n3 got SIGTERM in turn. No two of them served without the third, although all directories were intact. Version 0.1.0 did.
+
+**Cause.** n1 and n2 had exchanged their watermarks for witnesses, which forgot them when they stopped.
+
+**Fix.** A stopped witness leaves its unclaimed deposits in its runtime directory. Its next process deletes them before it answers, so one
+process at a time holds them. A node that has not rebooted waits 3 s for witnesses that refuse connections. In a cluster of three, every
+majority with the last node now serves.
+
+**What cannot be fixed.** n1 and n2 still wait for n3, the only witness of n2. Compare two histories after n2's stop:
+
+1. n3 stops.
+2. A block-level copy of n2's disk starts in a new container. n3 confirms it, as the manual promises also while a member is absent. Both
+   acknowledge a write, and stop.
+
+n1's and n2's disks and runtime directories are the same in both, and only one disk is old. If they served in the first, they would lose the write in
+the second. So one of the two starts must need recovery. Keeping the watermark whenever there is a single witness would choose the other one, and
+a replaced pod or a planned reboot would again stop a group while one member is absent. A sequential stop has a remedy: stop the nodes together, or start the last one too.
+
+**Tests.** `SequentialStopTest`, which failed before. `majorityWithoutTheLastNodeServes` is expected to fail.
+
+**Cost.** A start takes up to 3 s longer if most of its witnesses are down.
