@@ -23,4 +23,5 @@ source's view for this purpose.
 ## Limits
 
 - Without a proof, the most committed log wins, although the other may have been its continuation.
+  [Comparing the entries](bug-forced-recovery-drops-survivor-writes.md) was added later for this case.
 - A learner of the previous release reports view 0, so it is ranked as before until its node is upgraded and it fetches again.
