@@ -29,6 +29,8 @@ final class RequestBuffer {
     }
 
     boolean tryReserveFrame(int bytes) {
+        // A stopped loop has not handled the previous frame.
+        discardFrame();
         if (!tryChargeFrame(bytes)) {
             return false;
         }

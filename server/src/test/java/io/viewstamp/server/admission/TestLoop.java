@@ -11,13 +11,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
 /** An event loop with a manual clock. The test decides when an iteration ends. */
-final class TestLoop implements EventLoop {
-    final Loop loop;
+public final class TestLoop implements EventLoop {
+    public final Loop loop;
     long nowMillis;
 
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
-    TestLoop() {
+    public TestLoop() {
         NodeRuntime runtime = (NodeRuntime) Proxy.newProxyInstance(
                 NodeRuntime.class.getClassLoader(),
                 new Class<?>[] {NodeRuntime.class},
