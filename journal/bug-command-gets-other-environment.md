@@ -9,6 +9,9 @@
 **Fix.** Before it starts the JVM, the launcher compares its variables with its initial environment and restores each one that differs.
 A list of names would have missed `JDK_VERSION`, `SHELLOPTS` and every later variable.
 
+**Failed attempt.** The first fix removed a `JAVA_HOME` that the launcher had not changed, as an independent tester (a model) found.
+`ElectTest.commandKeepsTheJavaHomeOfTheLauncherAndGetsNoOtherDescriptor` covers that.
+
 **Test.** `ElectTest.commandGetsTheEnvironmentOfTheCaller` failed without the fix.
 
 **Cost.** One exec of `env` per command.

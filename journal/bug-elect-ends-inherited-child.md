@@ -6,7 +6,7 @@
 
 **Cause.** The JVM inherits such children through the launcher's exec, and took all its descendants for the command's.
 
-**Fix.** The tree is that of the command's reaper. Only after the reaper exits with a signal's code does the JVM end the orphans that it
-has adopted, except for the processes that it had before the command started. There is no cost.
+**Fix.** The tree is that of the command's reaper. After the reaper has exited, the JVM ends the orphans that it has adopted, except for
+the processes that it had before the command started, and those of its own session. A daemon that a sidecar starts later still counts as the command's. There is no cost.
 
 **Tests.** `ElectTest.childThatTheJvmInheritedIsNotEnded` failed without the fix. `treeOfAKilledReaperEndsBeforeTheSuccessorLeads` covers the adoption.

@@ -178,7 +178,8 @@ list_restored_variables() {
   restored_variables=(-u JAVA_HOME)
   while IFS= read -r -d '' _entry; do
     _name=${_entry%%=*}
-    [[ ! $_name =~ ^[A-Za-z][A-Za-z0-9_]*$ || ${!_name-} == "${_entry#*=}" ]] || restored_variables+=("$_entry")
+    [[ $_name =~ ^[A-Za-z][A-Za-z0-9_]*$ ]] || continue
+    [[ $_name != JAVA_HOME && ${!_name-} == "${_entry#*=}" ]] || restored_variables+=("$_entry")
   done </proc/$$/environ
 }
 

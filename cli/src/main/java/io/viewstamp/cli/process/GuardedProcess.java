@@ -196,12 +196,13 @@ public final class GuardedProcess {
         if (process.isAlive()) {
             return Stream.of(process.toHandle());
         }
-        // Only a reaper that a signal has ended leaves orphans.
-        return process.exitValue() < Signal.HUP.getExitCode()
-                ? Stream.empty()
-                : ProcessHandle.current()
-                        .children()
-                        .filter(child -> child.pid() != watchdog.getPid() && !inheritedProcesses.contains(child));
+        // A reaper that was killed leaves orphans. No descendant of the command can be in this JVM's session.
+        int ownSessionId = Libc.getSessionId(ProcessHandle.current().pid());
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> child.pid() != watchdog.getPid()
+                        && !inheritedProcesses.contains(child)
+                        && Libc.getSessionId(child.pid()) != ownSessionId);
     }
 
     /** The JDK reaps only the processes that it has started. */

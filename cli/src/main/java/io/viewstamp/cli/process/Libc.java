@@ -24,7 +24,24 @@ final class Libc {
 
     private static final MethodHandle EXECVP = link("execvp", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
 
+    private static final MethodHandle GETSID = link("getsid", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+    private static final MethodHandle CHDIR = link("chdir", FunctionDescriptor.of(JAVA_INT, ADDRESS));
+
     private Libc() {}
+
+    static void changeDirectory(String path) {
+        try (Arena arena = Arena.ofConfined()) {
+            if (call(CHDIR, arena.allocateFrom(path)) != 0) {
+                throw new IllegalStateException("chdir(" + path + ") failed");
+            }
+        }
+    }
+
+    /** Returns -1 if the process does not exist. */
+    static int getSessionId(long pid) {
+        return call(GETSID, Math.toIntExact(pid));
+    }
 
     static boolean kill(int pid, int signalNumber) {
         return call(KILL, pid, signalNumber) == 0;

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The shell process that is the parent of a command and of its orphaned descendants. See reaper.sh. */
 final class Reaper {
@@ -34,8 +36,11 @@ final class Reaper {
                 "-Xmx32m",
                 "-Xrs",
                 "-cp",
-                System.getProperty("java.class.path"),
+                Stream.of(System.getProperty("java.class.path").split(":", -1))
+                        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                        .collect(Collectors.joining(":")),
                 SubreaperLauncher.class.getName(),
+                "/proc/" + ProcessHandle.current().pid() + "/cwd",
                 "bash",
                 "--norc",
                 "-p", // Ignores BASH_ENV and exported functions.
@@ -43,6 +48,8 @@ final class Reaper {
                 Scripts.readScript("reaper.sh"),
                 "viewstamp-reaper",
                 Long.toString(ProcessHandle.current().pid()));
+        // A JVM cannot start in a directory that was deleted.
+        builder.directory(Path.of("/").toFile());
         Map<String, String> environment = builder.environment();
         environment.putAll(addedEnvironment);
         for (String name : JVM_VARIABLES) {

@@ -2,12 +2,13 @@ package io.viewstamp.cli.process;
 
 import java.util.List;
 
-/** Runs its arguments as a child subreaper. A shell cannot set that attribute, but keeps it across an exec. */
+/** Takes DIRECTORY COMMAND..., and runs it as a child subreaper, which a shell can remain but not become. */
 final class SubreaperLauncher {
     private SubreaperLauncher() {}
 
-    static void main(String[] command) {
+    static void main(String[] arguments) {
         Libc.becomeSubreaper();
-        Libc.replaceProcess(List.of(command));
+        Libc.changeDirectory(arguments[0]);
+        Libc.replaceProcess(List.of(arguments).subList(1, arguments.length));
     }
 }

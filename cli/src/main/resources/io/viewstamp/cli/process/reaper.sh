@@ -9,6 +9,11 @@ for VIEWSTAMP_VARIABLE in "${!VIEWSTAMP_SAVED_@}"; do
   export "${VIEWSTAMP_VARIABLE#VIEWSTAMP_SAVED_}=${!VIEWSTAMP_VARIABLE}"
   unset "$VIEWSTAMP_VARIABLE"
 done
+# The JVM that became this shell has left files open.
+for VIEWSTAMP_DESCRIPTOR in /proc/$$/fd/*; do
+  VIEWSTAMP_DESCRIPTOR=${VIEWSTAMP_DESCRIPTOR##*/}
+  ((VIEWSTAMP_DESCRIPTOR <= 2)) || exec {VIEWSTAMP_DESCRIPTOR}>&-
+done
 
 # bash reports on standard error that a signal has ended a child.
 exec 3>&2 2>/dev/null
@@ -17,7 +22,8 @@ exit_code=$?
 
 # The JVM reads the exit code from the process name, and ends the remaining descendants.
 printf 'exit_code=%d' "$exit_code" >/proc/$$/comm
-while grep -qs "^PPid:[[:space:]]$$\$" /proc/[0-9]*/status || (($? > 128)); do
+# A scan of /proc would miss a child that forks and exits meanwhile. This list is never empty in between.
+while read -r -d " " _ </proc/$$/task/$$/children || (($? > 128)); do
   sleep 0.01
 done
 exit "$exit_code"

@@ -11,6 +11,7 @@ import io.viewstamp.testkit.process.ChildProcesses;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,8 +65,13 @@ final class CommandRunner implements AutoCloseable {
 
     /** The process is killed by {@link #close()}. */
     Process startProcess(String... arguments) {
+        return startInDirectory(Path.of("."), arguments);
+    }
+
+    Process startInDirectory(Path directory, String... arguments) {
         return startProcess(
-                new ProcessBuilder(ChildProcesses.buildViewstampCommand("client", List.of(), List.of(arguments))));
+                new ProcessBuilder(ChildProcesses.buildViewstampCommand("client", List.of(), List.of(arguments)))
+                        .directory(directory.toFile()));
     }
 
     /** Starts the JVM as bin/viewstamp does, but on this JVM's class path. bash expands shellArguments. */

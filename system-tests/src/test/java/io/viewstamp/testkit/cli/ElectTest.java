@@ -262,6 +262,46 @@ class ElectTest {
         assertEndedBeforeSuccessor("reaper", pids);
     }
 
+    /** Each process of the chain starts the next and exits, so a list of processes is outdated before it is read. */
+    @Test
+    void chainOfForksEndsBeforeTheLeaderResigns(@TempDir Path directory) throws Exception {
+        Path steps = directory.resolve("steps");
+        String chain = "step() { echo >>\"$0\" && (($1 < 5000)) && { step $(($1 + 1)) & }; }; step 0";
+        Process elect = cli.startProcess("elect", "chain", "--ttl", "3s", "--", "bash", "-c", chain, steps.toString());
+
+        assertThat(elect.waitFor()).isZero();
+        long stepCount = Files.size(steps);
+        Thread.sleep(500);
+        assertThat(steps).hasSize(stepCount);
+    }
+
+    @Test
+    void commandKeepsTheJavaHomeOfTheLauncherAndGetsNoOtherDescriptor() throws Exception {
+        String javaHome = System.getProperty("java.home");
+        Process elect = cli.startThroughLauncher(
+                Map.of("JAVA_HOME", javaHome), "elect home -- sh -c 'printenv JAVA_HOME; ls /proc/$$/fd; true'");
+
+        assertThat(elect.inputReader().lines()).containsExactly(javaHome, "0", "1", "2");
+    }
+
+    @Test
+    void standbyRunsItsCommandAfterItsDirectoryWasDeleted(@TempDir Path parent) throws Exception {
+        Path directory = Files.createDirectory(parent.resolve("release"));
+        Process elect;
+        try (Session session = cluster.getClient().getNamespace("default").openSession(Duration.ofSeconds(30))) {
+            session.campaign("standby", "first");
+            elect = cli.startInDirectory(
+                    directory, "elect", "standby", "--ttl", "17s", "--", "readlink", "/proc/self/cwd");
+            Polling.waitUntil(
+                    "the standby's session",
+                    CommandRunner.TIMEOUT,
+                    () -> cli.run("session list").getText().contains("17000ms"));
+            Files.delete(directory);
+        }
+
+        assertThat(CommandRunner.readLine(elect)).isEqualTo(directory + " (deleted)");
+    }
+
     /** The leader, whose TTL is 3 s, must outlast several renewals, and its tree must end with it. */
     private static void assertStillGuarded(Process elect, String election, List<Long> pids) throws Exception {
         assertThat(elect.waitFor(Duration.ofSeconds(4))).as("elect has exited").isFalse();
