@@ -49,7 +49,7 @@ public interface ReplicaHost {
     /** The replica cannot confirm its state, and has discarded the actions of {@link Replica#awaitCurrentState}. */
     void onReadsAbandoned();
 
-    /** The epoch, view or status changed. The host may call the replica's getters from here. */
+    /** The epoch, view or status changed, or the epoch's first state arrived. The host may call the replica's getters from here. */
     void onStatusChanged();
 
     /** Returns true if an old copy of the disk passes as current. It may lose writes, so it causes {@link #onSuperseded}. */

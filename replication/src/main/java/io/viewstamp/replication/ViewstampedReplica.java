@@ -18,6 +18,7 @@ public final class ViewstampedReplica implements Replica {
     private long checkpointMillis;
     private long notifiedEpoch;
     private long notifiedView;
+    private boolean notifiedEpochStart;
     private ReplicaStatus notifiedStatus = ReplicaStatus.RECOVERING;
 
     private ViewstampedReplica(ReplicaHost host, Metadata metadata) {
@@ -386,7 +387,11 @@ public final class ViewstampedReplica implements Replica {
     private boolean recordStatus() {
         long epoch = metadata.configuration.epoch();
         ReplicaStatus status = transitions.getStatus();
-        boolean changed = epoch != notifiedEpoch || metadata.view != notifiedView || status != notifiedStatus;
+        boolean changed = epoch != notifiedEpoch
+                || metadata.view != notifiedView
+                || status != notifiedStatus
+                || state.hasEpochStart() != notifiedEpochStart;
+        notifiedEpochStart = state.hasEpochStart();
         notifiedEpoch = epoch;
         notifiedView = metadata.view;
         notifiedStatus = status;
