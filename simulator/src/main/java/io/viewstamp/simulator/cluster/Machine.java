@@ -132,6 +132,19 @@ final class Machine {
         });
     }
 
+    /** Leaves {@code freeBytes} of each budget for buffers, until the returned action runs or the process ends. */
+    Runnable occupyBuffers(long freeBytes) {
+        NodeBudget budgets = Objects.requireNonNull(instance).node.getBudget();
+        long heapAmount = budgets.getBuffers().getLimit() - freeBytes;
+        long sendAmount = budgets.getSendBuffers().getLimit() - freeBytes;
+        budgets.getBuffers().acquire(heapAmount);
+        budgets.getSendBuffers().acquire(sendAmount);
+        return () -> {
+            budgets.getBuffers().release(heapAmount);
+            budgets.getSendBuffers().release(sendAmount);
+        };
+    }
+
     /** Occupies one of the budgets for clients, as other clients would. */
     void exhaustClientBudget(long durationNanos) {
         NodeBudget budgets = Objects.requireNonNull(instance).node.getBudget();

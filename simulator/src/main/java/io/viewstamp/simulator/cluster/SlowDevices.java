@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
-/** Keeps disks or links slow, but not so slow that the failure detector reports their nodes, and then stops nodes. */
+/** Keeps buffers scarce and disks or links slow, below the failure detector's limits, and then stops nodes. */
 public final class SlowDevices {
     private final Cluster cluster;
     private final Scheduler scheduler;
@@ -31,6 +31,11 @@ public final class SlowDevices {
         boolean slowsDisks = random.nextBoolean();
         for (Machine machine : cluster.getMachines()) {
             String node = machine.getName();
+            if (machine.isRunning() && random.nextBoolean()) {
+                long freeBytes = random.nextLong(1, 64) << 10;
+                scheduler.printTrace("FAULT " + node + " has " + freeBytes + " bytes of free buffers");
+                restoreActions.add(machine.occupyBuffers(freeBytes));
+            }
             if (slowsDisks) {
                 long syncNanos = random.nextLong(600, 1600) * Scheduler.MILLISECOND;
                 scheduler.printTrace("FAULT syncs of " + node + " take " + syncNanos / Scheduler.MILLISECOND + " ms");
