@@ -13,6 +13,9 @@ heap. The allowance for small writes is per member and ends on an exhausted node
 `HeapCorrection` adds what two full collections measure beyond the estimates. Only state causes refusals now; all that the node frees by itself causes
 delays.
 
+**Failed attempt.** With 90 namespaces of one large value, the window then stayed closed: each kept its last revision, which was compacted only above 2 MiB.
+That threshold now follows the group's history limit.
+
 **Test.** `HeapAccountingTest.estimateCoversWhatOnlyASnapshotRetains`, `MemoryLedgerTest`, `RandomLoadTest`.
 
 **Cost.** The window is a third as large. A node of 256 MiB that 0.2.0 had filled with values of 1 MiB took 2 such overwrites per second on a busy

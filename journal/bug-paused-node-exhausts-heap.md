@@ -17,6 +17,10 @@ MiB and 5%, within 15 to 25% of the heap.
 Rejected by reasoning: counting a member's lag against its free memory on the primary. Several primaries spend the same room, and a multiple of the
 lag would refuse writes to nodes with plenty.
 
+**Failed attempts.** The first filter had three faults, of which a run with a rebooted full node showed two. The repeated requests of a recovering
+member kept the primary's log pinned, so it was never offered the checkpoint. Its history, which no compaction reached, kept the node's window closed; it
+now counts as state. And the first 16 KiB of any message passed, so small overwrites added history without a limit.
+
 **Test.** `MemoryPressureTest.pausedBackup...`, `MemoryLedgerTest`.
 
 **Cost.** New keys are refused at 60 to 70% of the heap instead of 75%; the scenario stores about 117 MB instead of 146 MB. Backups decode each entry

@@ -85,7 +85,7 @@ final class Compactor {
         if (targetRevision > keys.getRevision()) {
             targetRevision = keys.getRevision();
             if (mayAdvanceRevision) {
-                advancePastLargeRevision();
+                advancePastLargeRevision(Math.min(2 * options.getMinHistoryBytes(), limits.pinnedBytes()));
             }
         }
         if (targetRevision > compactRevision && log.submit(LogEntry.newBuilder().setCompactRevision(targetRevision))) {
@@ -93,11 +93,11 @@ final class Compactor {
         }
     }
 
-    /** The current revision cannot be compacted, so without this an idle namespace would never free a large deletion. */
-    private void advancePastLargeRevision() {
+    /** The current revision cannot be compacted, so without this an idle namespace would never free a large deletion or value. */
+    private void advancePastLargeRevision(long maxBytes) {
         long revision = keys.getRevision();
         if (revision > advancedRevision
-                && keys.history.getBytesFrom(keys.history.findRevision(revision)) > 2 * options.getMinHistoryBytes()
+                && keys.history.getBytesFrom(keys.history.findRevision(revision)) > maxBytes
                 && log.submit(LogEntry.newBuilder().setAdvanceRevision(Empty.getDefaultInstance()))) {
             advancedRevision = revision;
         }

@@ -135,6 +135,13 @@ public final class MemoryLedger {
         return receivedBytes.get() + addedBytes < Math.min(diskBytes, plan.getFreeCatchUpBytes() - unmeasuredBytes);
     }
 
+    /** Returns false if a member that is behind must not add history, as it may never reach the next compaction. */
+    public boolean canEnlargeHistory() {
+        MemoryPlan current = plan;
+        return receivedBytes.get()
+                < current.getFreeCatchUpBytes() - current.usage().historyBytes();
+    }
+
     /** Returns true if replicas may be refusing entries only because checkpoints are not decoded yet. */
     public boolean isWaitingForLoads() {
         return unmeasuredBytes > 0 && unmeasuredBytes >= plan.getSpareBytes() / 2;

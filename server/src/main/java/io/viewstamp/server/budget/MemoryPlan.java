@@ -36,8 +36,8 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     /** The limit of release 0.2.0, whose nodes may have that many keys. */
     private static final int MAX_STORED_STATE_PERCENT = 75;
 
-    /** A member catches up until its state is this far beyond what any primary admits. */
-    private static final int CATCH_UP_PERCENT = 1;
+    /** A member catches up until its state and history are this far beyond what any primary admits. */
+    private static final int CATCH_UP_PERCENT = 2;
 
     /** A restart holds the log twice, as it is read and as it is packed. */
     private static final int MAX_LOG_PERCENT = 35;

@@ -24,6 +24,9 @@ final class EntryFilter {
 
     private static final long STUCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A refused entry that is not sent again within this time may have been discarded by a view change. */
+    private static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long NOT_REFUSING = -1;
 
     private final MemoryLedger ledger;
@@ -36,7 +39,9 @@ final class EntryFilter {
     /** The cost of the first entry of the last message, if none of that message was accepted. */
     private long refusedBytes = NOT_REFUSING;
 
+    private boolean isRefusedEntryCommitted;
     private long refusingSinceNanos;
+    private long lackingRoomNanos;
 
     /** The cost of the entries since the last tick or, while the state is being loaded, since the load began. */
     private long unexecutedBytes;
@@ -49,16 +54,22 @@ final class EntryFilter {
         this.estimatorFactory = estimatorFactory;
     }
 
-    void tick(long currentStateBytes, boolean isLoading) {
+    void tick(long currentStateBytes, boolean isLoading, long nowNanos) {
         stateBytes = currentStateBytes;
         if (ledger.canEnlargeState(0) || (wasLoading && unexecutedBytes <= TOLERATED_GROWTH_BYTES)) {
             admittedStateBytes = stateBytes;
         }
         wasLoading = isLoading;
         unexecutedBytes = isLoading ? unexecutedBytes : 0;
-        if (refusedBytes != NOT_REFUSING && hasRoom(refusedBytes, 0)) {
+        if (lacksRoomForRefusedEntry()) {
+            lackingRoomNanos = nowNanos;
+        } else if (nowNanos - lackingRoomNanos >= RESEND_TIMEOUT_NANOS) {
             refusedBytes = NOT_REFUSING;
         }
+    }
+
+    private boolean lacksRoomForRefusedEntry() {
+        return refusedBytes != NOT_REFUSING && !hasRoom(refusedBytes, false, isRefusedEntryCommitted);
     }
 
     /** The replica has skipped the refused entries. */
@@ -97,7 +108,7 @@ final class EntryFilter {
             }
             // With the true sentOpNumber, the backup would ask for the dropped entries again.
             case Message.Commit commit
-            when refusedBytes != NOT_REFUSING && commit.commitNumber() >= commit.sentOpNumber() ->
+            when lacksRoomForRefusedEntry() && commit.commitNumber() >= commit.sentOpNumber() ->
                 new Message.Commit(commit.commitNumber(), 0, commit.baseOpNumber());
             default -> message;
         };
@@ -107,6 +118,7 @@ final class EntryFilter {
     private List<byte[]> acceptEntries(List<byte[]> entries, boolean isUncommitted, long nowNanos) {
         ToLongFunction<byte[]> estimator = estimatorFactory.get();
         boolean isNeeded = isUncommitted && isNeededForQuorum(nowNanos);
+        long messageBytes = entries.stream().mapToLong(entry -> entry.length).sum();
         long acceptedBytes = 0;
         for (int index = 0; index < entries.size(); index++) {
             long bytes = Math.max(entries.get(index).length, estimator.applyAsLong(entries.get(index)));
@@ -114,10 +126,15 @@ final class EntryFilter {
                     && (acceptedBytes + bytes <= GroupCapacity.MAX_ORDINARY_WRITE_BYTES
                             || ledger.canReceiveEntries(bytes))) {
                 admittedStateBytes = stateBytes;
-            } else if (!hasRoom(bytes, acceptedBytes)) {
+            } else if (!hasRoom(
+                    bytes,
+                    Math.max(messageBytes, acceptedBytes + bytes) <= GroupCapacity.MAX_SMALL_WRITE_BYTES,
+                    !isUncommitted)) {
                 if (index == 0) {
                     refusingSinceNanos = refusedBytes == NOT_REFUSING ? nowNanos : refusingSinceNanos;
                     refusedBytes = bytes;
+                    lackingRoomNanos = nowNanos;
+                    isRefusedEntryCommitted = !isUncommitted;
                 }
                 return entries.subList(0, index);
             }
@@ -138,11 +155,11 @@ final class EntryFilter {
     }
 
     /** A small message may carry a compaction, or the short suffix that a view change needs. */
-    private boolean hasRoom(long entryBytes, long precedingBytes) {
+    private boolean hasRoom(long entryBytes, boolean isSmallMessage, boolean isCommitted) {
         boolean isOrdinary = entryBytes <= GroupCapacity.MAX_ORDINARY_WRITE_BYTES;
         long addedBytes = isOrdinary ? 0 : entryBytes;
-        return (precedingBytes + entryBytes <= GroupCapacity.MAX_SMALL_WRITE_BYTES
-                        || ledger.canReceiveEntries(addedBytes))
+        return (isSmallMessage
+                        || (ledger.canReceiveEntries(addedBytes) && (!isCommitted || ledger.canEnlargeHistory())))
                 && (ledger.canEnlargeState(addedBytes + (wasLoading ? unexecutedBytes : 0))
                         || (isOrdinary && stateBytes + unexecutedBytes <= admittedStateBytes + TOLERATED_GROWTH_BYTES));
     }

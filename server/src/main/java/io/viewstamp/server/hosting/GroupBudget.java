@@ -84,7 +84,7 @@ final class GroupBudget {
         GroupService service = state.findService();
         long stateBytes = service == null ? estimateUnloadedState(checkpoints, loader) : service.getStateBytes();
         long historyBytes = service == null ? 0 : service.getHistoryBytes();
-        entryFilter.tick(stateBytes, loader != null);
+        entryFilter.tick(stateBytes, loader != null, group.getNanoTime());
 
         // A restart passes through every state since the checkpoint, so the memory of the largest is not free yet.
         peakBytes = service == null ? 0 : Math.max(peakBytes, stateBytes + historyBytes);
@@ -94,8 +94,13 @@ final class GroupBudget {
                 + checkpoints.getRewriteBytes(replica)
                 + entryFilter.getUnexecutedBytes();
 
+        // No compaction reaches a stuck replica, and its history must not keep the window of the other groups closed.
+        boolean isStuck = entryFilter.isStuck(group.getNanoTime());
         ReplicaUsage usage = new ReplicaUsage(
-                stateBytes + streamBytes, historyBytes, replica.getLogBytes() + obsoleteBytes, transientBytes);
+                stateBytes + streamBytes + (isStuck ? historyBytes : 0),
+                isStuck ? 0 : historyBytes,
+                replica.getLogBytes() + obsoleteBytes,
+                transientBytes);
         account.update(
                 usage,
                 primary,
@@ -105,7 +110,7 @@ final class GroupBudget {
                 || downloads.getHeapBytes(group.getLog().getCheckpointOpNumber()) > 0;
         account.setUnmeasuredBytes(
                 isMeasured ? 0 : Math.max(0, MAX_HEAP_TO_FILE_RATIO * checkpoints.getCheckpointBytes() - stateBytes));
-        account.setRefusesEntries(entryFilter.isStuck(group.getNanoTime()));
+        account.setRefusesEntries(isStuck);
         executedBytes = 0;
 
         pinnedWindowBytes = state.isServing() ? computePinnedWindowBytes(replica, state) : Long.MAX_VALUE;
@@ -157,12 +162,13 @@ final class GroupBudget {
 
     /** See {@link io.viewstamp.replication.ReplicaHost#getMaxRetainedLogBytes}. */
     long getMaxRetainedLogBytes() {
-        if (ledger.isThrottling() && !transfers.isTransferAdvancing(group.getNanoTime())) {
+        // A member is offered the checkpoint only once the log that it lacks is gone.
+        boolean isLogUnusable = group.getCapacity().hasMemberThatRefusesEntries();
+        if ((isLogUnusable || ledger.isThrottling()) && !transfers.isTransferAdvancing(group.getNanoTime())) {
             return 0;
         }
-        long retainedBytes = ledger.getLogLimits().retainedBytes();
-        // A member is offered the checkpoint only once the log that it lacks is gone.
-        return group.getCapacity().hasMemberThatRefusesEntries() ? Math.min(1, retainedBytes) : retainedBytes;
+        return Math.min(
+                isLogUnusable ? 1 : Long.MAX_VALUE, ledger.getLogLimits().retainedBytes());
     }
 
     /** Returns what the replica may receive of {@code message}, or null. */

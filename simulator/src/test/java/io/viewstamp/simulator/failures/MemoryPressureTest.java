@@ -138,6 +138,38 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
+    void rebootedBackupThatStaysBehindDelaysNoOverwriteAndRecoversAfterADeletion() {
+        String backup = startClusterWithSmallBackup();
+        putValues("first", 220);
+        cluster.getNode(backup).kill();
+        cluster.getNode(backup).disk.losePower();
+        cluster.runForMillis(5000);
+        putSmallKeys(40_000);
+        cluster.getNode(backup).start();
+
+        assertStateStaysWithinHeap(backup);
+        assertThat(haveEqualCommitNumbers()).isFalse();
+        putValues("first", 5);
+        client.await(client.namespace.deleteAsync(KeyRange.prefix("k")));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+    }
+
+    @Test
+    void pausedBackupLimitsTheHistoryOfSmallOverwrites() {
+        String backup = startClusterWithSmallBackup();
+        runDuringPause(
+                backup,
+                () -> client.startCalls(2500, 1, _ -> client.namespace.putAsync("key", VALUE.substring(16_000)))
+                        .forEach(client::await));
+
+        for (int step = 0; step < 100; step++) {
+            cluster.runForMillis(500);
+            assertThat(getUsedBytes(backup, "history_bytes")).isLessThan(HEAP_BYTES * 85 / 100);
+        }
+        assertThat(haveEqualCommitNumbers()).isTrue();
+    }
+
+    @Test
     void pausedBackupRefusesShortEntriesWhoseEffectsDoNotFit() {
         String backup = startClusterWithSmallBackup();
         runDuringPause(backup, () -> joinShardSets(3, 10_000).forEach(client::await));
@@ -247,6 +279,17 @@ class MemoryPressureTest extends ScriptedFailureTest {
                     }
                 })
                 .hasCauseInstanceOf(QuotaExceededException.class);
+    }
+
+    @Test
+    void lastOverwriteOfAnIdleNamespaceDoesNotKeepTheWindowClosed() {
+        startCluster(LIMITS);
+        putValues("key", 180);
+        client.put("large", VALUE.repeat(50));
+        client.put("large", VALUE.repeat(50));
+        cluster.runForMillis(2000);
+
+        assertThat(getUsedBytes(primary, "history_bytes")).isLessThan(HEAP_BYTES / 20);
     }
 
     @Test
