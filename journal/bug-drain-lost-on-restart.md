@@ -6,9 +6,10 @@
 
 **Cause.** The earlier session was still a member, so the join created a second record of the name. The settings stayed on the first.
 
-**Fix.** A join inherits the drain of the members with its name. Once only one record of a name has a member, it takes the pins of the others, and their
+**Fix.** A join inherits the drain of the latest member with its name. Once only one record of a name has a member, it takes the pins of the earlier ones, and their
 drains are dropped. Transferring a drain then was rejected: stopping one of two live workers with the same name would drain the other. A returning
 worker prefers the record with settings, then the latest. It needs feature level 3.
+The first version ignored the order of the processes. A second tester showed that a dead session then discarded the drain of its successor.
 
 **Test.** `ShardContinuityTest.drain*` and `pinsFollowTheNameThroughCrashes`.
 

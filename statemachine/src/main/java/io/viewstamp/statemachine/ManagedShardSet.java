@@ -139,7 +139,9 @@ final class ManagedShardSet extends ShardSet {
                 createSettings(request, opNumber, chooseIncarnation(request, session, worker, maxIncarnation));
         if (worker != null && worker.member != null) {
             replaceMember(worker.member, settings);
-        } else if (worker != null && settings.getIncarnation() < worker.formerIncarnation) {
+        } else if (worker != null
+                && !worker.instanceId.isEmpty()
+                && settings.getIncarnation() < worker.formerIncarnation) {
             throw newReplacedException(settings, "incarnation=" + worker.formerIncarnation);
         } else {
             joins.addJoin(members.isEmpty());

@@ -71,7 +71,7 @@ final class Worker {
     /** That of its present or last member. */
     ByteString value;
 
-    /** That of its last former member; 0 without an instance id, and below feature level 3. */
+    /** That of its last former member; 0 below feature level 3. */
     long formerIncarnation;
 
     long rejoinTimeoutMillis;

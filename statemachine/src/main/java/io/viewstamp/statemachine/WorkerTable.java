@@ -77,7 +77,8 @@ final class WorkerTable {
         // An earlier record of the name is usually that of a process which crashed before the last one joined.
         return table.hasLevelThree
                 ? absentWorkers.stream()
-                        .max(Comparator.comparing(Worker::hasOperatorSettings).thenComparingLong(worker -> worker.id))
+                        .max(Comparator.comparing(Worker::hasOperatorSettings)
+                                .thenComparingLong(Worker::getIncarnation))
                         .orElseThrow()
                 : absentWorkers.first();
     }
@@ -94,18 +95,15 @@ final class WorkerTable {
                 : List.of();
     }
 
-    /** Drains a joining worker if the members with its name are all drained. */
+    /** Drains a joining worker if the latest member with its name is drained, unless the worker's own record is later. */
     void inheritDrain(Worker worker) {
-        // A stream would first count the whole range.
-        Iterator<Worker> duplicates = getPresentDuplicates(worker).iterator();
-        boolean areAllDrained = duplicates.hasNext();
-        while (areAllDrained && duplicates.hasNext()) {
-            areAllDrained = duplicates.next().isDrained;
-        }
-        worker.isDrained |= areAllDrained;
+        worker.isDrained |= getPresentDuplicates(worker).stream()
+                .max(Comparator.comparingLong(Worker::getIncarnation))
+                .filter(latest -> latest.isDrained && latest.getIncarnation() > worker.getIncarnation())
+                .isPresent();
     }
 
-    /** If only one record with the name of {@code worker} has a member, gives it the pins of the others, and drops their drains. */
+    /** If only one record with the name of {@code worker} has a member, gives it the pins of the earlier ones, and drops their drains. */
     void mergeDuplicates(Worker worker) {
         Iterator<Worker> duplicates = getPresentDuplicates(worker).iterator();
         Worker present = duplicates.hasNext() ? duplicates.next() : null;
@@ -113,8 +111,9 @@ final class WorkerTable {
         if (present == null || duplicates.hasNext() || absentWorkers == null) {
             return;
         }
-        for (Worker absent :
-                absentWorkers.stream().filter(Worker::hasOperatorSettings).toList()) {
+        for (Worker absent : absentWorkers.stream()
+                .filter(other -> other.hasOperatorSettings() && other.getIncarnation() < present.getIncarnation())
+                .toList()) {
             shardSet.assignment.transferPins(absent, present);
             removeWorker(absent);
         }
@@ -212,9 +211,8 @@ final class WorkerTable {
     private void unlinkMember(Worker worker) {
         ShardMember member = worker.member;
         if (member != null) {
-            if (worker.instanceId.isEmpty()) {
-                presentWorkersByName.remove(new NameKey(worker.key, worker.id));
-            } else if (table.hasLevelThree) {
+            presentWorkersByName.remove(new NameKey(worker.key, worker.id));
+            if (table.hasLevelThree) {
                 worker.formerIncarnation = member.settings.getIncarnation();
             }
             member.worker = null;

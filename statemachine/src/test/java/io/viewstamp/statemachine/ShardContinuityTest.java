@@ -211,4 +211,24 @@ class ShardContinuityTest {
         fleet.runFor(2100);
         assertThat(fleet.getLoads()).containsExactly(12);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void drainBesideADeadSessionOutlastsTheNextRestart(boolean crashesAgain) throws IOException {
+        fleet.start(2, fleet::createPlainJoin).getFirst().crash();
+        TestFleet.Member restarted = fleet.join(fleet.createPlainJoin("w0"));
+        fleet.manage(request -> request.setDrain(Long.toString(restarted.sessionId)));
+        if (crashesAgain) {
+            restarted.crash();
+        } else {
+            restarted.close();
+            fleet.runFor(EXPIRY_MILLIS);
+        }
+        fleet.group.restoreBackup();
+
+        TestFleet.Member last = fleet.join(fleet.createPlainJoin("w0"));
+        fleet.runFor(EXPIRY_MILLIS);
+        assertThat(last.grantTimesMillis).isEmpty();
+        fleet.group.restoreBackup();
+    }
 }
