@@ -132,7 +132,7 @@ class CongestionTest extends ScriptedTest {
 
     @Test
     void queueDelayInTheNodeShrinksTheWindowInProportion() {
-        readSequentially(1, 0, 0);
+        openSendWindow();
         startReads(namespace, 1000);
         respondAfter(a.takeAll(RANGE), 0, 200);
         startReads(namespace, 1000);
@@ -347,5 +347,46 @@ class CongestionTest extends ScriptedTest {
         a.dropConnections();
         loop.advanceMillis(2500);
         assertThat(a.takeAll(RANGE)).hasSize(16);
+    }
+
+    @Test
+    void burstStartsWithASmallWindowThatDoublesWithEachRoundTrip() {
+        readSequentially(500, 0, 0);
+        loop.advanceMillis(60_000);
+        startReads(namespace, 2000);
+
+        for (int expectedCount : List.of(128, 256, 512)) {
+            List<Exchange> reads = a.takeAll(RANGE);
+            assertThat(reads.size()).isBetween(expectedCount, expectedCount + 1);
+            respondAfter(reads, 0, 0);
+        }
+    }
+
+    @Test
+    void writesBeyondABatchDoNotOvertakeWaitingReads() {
+        congestNode();
+        var unusedFirst = namespace.putAsync("key", "value");
+        a.takeCommand(Command.BodyCase.PUT).respondWithRevision(1);
+        startReads(namespace, 100);
+        loop.advanceMillis(1);
+        for (int index = 0; index < 50; index++) {
+            var unused = namespace.putAsync("key", "value");
+        }
+        assertThat(a.takeWrites()).hasSize(16);
+
+        while (respondToBatch() > 0) {}
+        assertThat(a.takeWrites()).hasSize(34);
+    }
+
+    @Test
+    void writesThatWaitInTheNodeLeaveRoomForReads() {
+        for (int index = 0; index < 1000; index++) {
+            var unused = namespace.putAsync("key", "value");
+        }
+        loop.runDueTasks();
+        List<CompletableFuture<?>> reads = startReads(namespace, 100);
+        while (respondToBatch() > 0) {}
+
+        reads.forEach(ScriptedCluster::getValue);
     }
 }

@@ -8,6 +8,7 @@ import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.RenewSessionsResponse;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import java.util.List;
 
@@ -65,5 +66,17 @@ abstract class ScriptedTest {
         b.takeCommand(Command.BodyCase.UNREGISTER_CLIENT).respondWithRevision(1);
         loop.advanceMillis(10);
         b.takeCommand(body).reject(FailureCode.QUOTA_EXCEEDED);
+    }
+
+    /** Lets the window of the connection to node a grow to its maximum. */
+    final void openSendWindow() {
+        for (int index = 0; index < 20_000; index++) {
+            var unused = namespace.getAsync("key");
+        }
+        for (var reads = a.takeAll(Request.BodyCase.RANGE);
+                !reads.isEmpty();
+                reads = a.takeAll(Request.BodyCase.RANGE)) {
+            reads.forEach(read -> read.respond(createRange(1, false)));
+        }
     }
 }

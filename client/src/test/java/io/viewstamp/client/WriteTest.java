@@ -150,6 +150,7 @@ class WriteTest extends ScriptedTest {
 
     @Test
     void numbersStayInsideTheWindowOfTheLowestPendingWrite() {
+        openSendWindow();
         startPuts(Limits.MAX_PENDING_WRITES_PER_CLIENT + 2);
         List<Exchange> writes = a.takeWrites();
         assertThat(writes).hasSize(Limits.MAX_PENDING_WRITES_PER_CLIENT);

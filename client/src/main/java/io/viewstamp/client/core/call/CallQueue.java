@@ -25,7 +25,8 @@ final class CallQueue {
     /** A read also waits for its read round, which a saturated link between nodes delays. That delay has a longer target. */
     private static final int READ_DELAY_DIVISOR = 5;
 
-    private final CongestionWindow window = new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE);
+    private final CongestionWindow window =
+            new CongestionWindow(TARGET_QUEUE_DELAY_NANOS, CongestionWindow.BATCH_SIZE, CongestionWindow.MAX_SIZE);
     private @Nullable Call head;
     private @Nullable Call tail;
 
@@ -53,6 +54,10 @@ final class CallQueue {
 
     boolean hasUnsentCalls() {
         return nextUnsent != null;
+    }
+
+    boolean hasUnsentCallBefore(Call other) {
+        return nextUnsent != null && nextUnsent.queuedNanos < other.queuedNanos;
     }
 
     int getInFlightCount() {
@@ -146,7 +151,7 @@ final class CallQueue {
             delayNanos = Math.max(
                     delayNanos, Durations.fromUnsignedMillis(response.getServerDelayMillis()) / READ_DELAY_DIVISOR);
         }
-        window.recordDelay(delayNanos, attempt.sentNanos, inFlightCount, nowNanos);
+        window.recordDelay(delayNanos, attempt.sentNanos, 1, inFlightCount, nowNanos);
     }
 
     /** All refusals during one pause count as one. */

@@ -236,7 +236,10 @@ public final class NamespaceChannel {
                 call != null;
                 call = calls.peekSendable(member, nowNanos)) {
             long latestNanos = call.queuedNanos + (call.deadlineNanos - call.queuedNanos) / BATCH_TIMEOUT_DIVISOR;
-            if (call.kind != Call.Kind.RENEWAL && !scheduler.tryAcquireTurn(sendTask, latestNanos, nowNanos)) {
+            // The calls of a stalled queue must not take the whole window. One prompt response lets it grow.
+            boolean skipsWindow = call.kind == Call.Kind.RENEWAL
+                    || (calls.getQueue(call).getInFlightCount() == 0 && !scheduler.isCongested(nowNanos));
+            if (!skipsWindow && !scheduler.tryAcquireTurn(sendTask, latestNanos, nowNanos)) {
                 return;
             }
             calls.getQueue(call).markSent(call, sendAttempt(call, member, nowNanos));

@@ -5,6 +5,7 @@ import static io.viewstamp.client.core.runtime.Durations.NEVER;
 
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.core.connection.NodeConnection;
+import io.viewstamp.client.core.flow.CongestionWindow;
 import io.viewstamp.client.core.routing.Member;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Failures;
@@ -101,13 +102,33 @@ final class PendingCalls {
                 ? renewal
                 : selectOlder(
                         selectOlder(
-                                writes.peekSendable(runtime, member, nowNanos),
-                                openingStreams.peekSendable(runtime, nowNanos)),
+                                peekSendableWrite(member, nowNanos), openingStreams.peekSendable(runtime, nowNanos)),
                         reads.peekSendable(runtime, nowNanos));
     }
 
-    private static @Nullable Call selectOlder(@Nullable Call first, @Nullable Call second) {
-        return first == null || (second != null && second.queuedNanos < first.queuedNanos) ? second : first;
+    /**
+     * Reads and writes meet the same queue in the node, but have a window each. Writes that keep that queue at its target would hold
+     * the window of reads at its minimum, so only one batch of them overtakes a read.
+     */
+    private @Nullable Call peekSendableWrite(Member member, long nowNanos) {
+        Call write = writes.peekSendable(runtime, member, nowNanos);
+        return write != null
+                        && writes.getQueue().getInFlightCount() >= CongestionWindow.BATCH_SIZE
+                        && reads.hasUnsentCallBefore(write)
+                ? null
+                : write;
+    }
+
+    /** A queue without a call in flight comes first, because it need not wait for the connection's window. */
+    private @Nullable Call selectOlder(@Nullable Call first, @Nullable Call second) {
+        if (first == null || second == null) {
+            return first == null ? second : first;
+        }
+        boolean isSecondIdle = getQueue(second).getInFlightCount() == 0;
+        if (isSecondIdle != (getQueue(first).getInFlightCount() == 0)) {
+            return isSecondIdle ? second : first;
+        }
+        return second.queuedNanos < first.queuedNanos ? second : first;
     }
 
     void establishStream(Call call) {

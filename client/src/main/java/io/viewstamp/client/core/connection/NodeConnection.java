@@ -489,7 +489,7 @@ public final class NodeConnection {
         long serverDelayNanos = Durations.fromUnsignedMillis(response.getServerDelayMillis());
         long networkDelayNanos = roundTrips.recordSample(nowNanos - request.sentNanos, serverDelayNanos, nowNanos);
         if (!response.hasPing() && !response.hasRoute()) {
-            scheduler.recordResponse(frameBytes, networkDelayNanos, request.sentNanos, nowNanos);
+            scheduler.recordResponse(request.weight, frameBytes, networkDelayNanos, request.sentNanos, nowNanos);
         }
         scheduler.releaseWeight(request.weight);
         abandonedSinceNanos =

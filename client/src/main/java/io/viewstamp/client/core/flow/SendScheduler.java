@@ -23,8 +23,11 @@ public final class SendScheduler {
 
     private static final int BYTES_PER_WEIGHT = 2048;
 
+    /** What a burst may queue in the network before the first response shows the link's capacity. */
+    private static final int INITIAL_WEIGHT = 128;
+
     private final ClientRuntime runtime;
-    private final CongestionWindow window = new CongestionWindow(TARGET_DELAY_NANOS, 1);
+    private final CongestionWindow window = new CongestionWindow(TARGET_DELAY_NANOS, 1, INITIAL_WEIGHT);
     private final Set<Runnable> waitingSenders = new LinkedHashSet<>();
     private @Nullable Runnable currentSender;
     private int inFlightWeight;
@@ -54,6 +57,11 @@ public final class SendScheduler {
         return false;
     }
 
+    /** False while the window is at least as large as at the start. Requests that fill it may then just be waiting in the node. */
+    public boolean isCongested(long nowNanos) {
+        return window.getSize(nowNanos) < INITIAL_WEIGHT;
+    }
+
     private void startBatch(long nowNanos) {
         double batchesPerWindow = CongestionWindow.BATCH_SIZE / window.getSize(nowNanos);
         batchEndNanos = nowNanos + BATCH_DURATION_NANOS;
@@ -75,8 +83,8 @@ public final class SendScheduler {
         return weight;
     }
 
-    public void recordResponse(int responseBytes, long networkDelayNanos, long sentNanos, long nowNanos) {
-        window.recordDelay(networkDelayNanos, sentNanos, inFlightWeight, nowNanos);
+    public void recordResponse(int weight, int responseBytes, long networkDelayNanos, long sentNanos, long nowNanos) {
+        window.recordDelay(networkDelayNanos, sentNanos, weight, inFlightWeight, nowNanos);
         meanResponseBytes += (responseBytes - meanResponseBytes) / CongestionWindow.BATCH_SIZE;
         batchEndNanos = nowNanos + BATCH_DURATION_NANOS;
     }
