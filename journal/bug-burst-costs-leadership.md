@@ -16,8 +16,8 @@ uncongested window; without that, writes that waited in the node blocked all rea
 | Before | 10 of 100 | 5 of 100 |
 | A primary's `AppendWindow` that starts at 512 KiB | 3 of 30, as before | |
 | All windows start at 64, 128 or 256 calls | 22 of 40, 0 of 30, 1 of 40 | Not run, 5 of 24, 3 of 24 |
-| The fix | RESULT1 | RESULT2 |
+| The fix | 0 of 100 | 0 of 100 |
 
 **Test.** `SlowLinkTest.renewalBehindABacklogUsesAnotherConnection` and `backlogOfExpiredCallsIsDiscarded`; the last three cases of `CongestionTest`; `OverloadTest`, unchanged.
 
-**Cost.** The first burst of 4,096 calls on a connection takes six round trips instead of one. The median goodput at the packet limit fell from 5,866 to MEDIAN1 calls a second; at the CPU limit it rose from 5,726 to MEDIAN2.
+**Cost.** The first burst of 4,096 calls on a connection takes six round trips instead of one. The median goodput at the packet limit fell from 5,866 to 4,901 calls a second; at the CPU limit it rose from 5,726 to 6,481.

@@ -6,7 +6,8 @@
 
 **Cause.** The client counted a first join, which displaces any holder, per set.
 
-**Fix.** It counts one per namespace and instance id. Further joins wait for its result, and repeat its incarnation.
+**Fix.** The first join of a further set in the namespace repeats the incarnation of the previous membership, unless that was left in order. A first version
+had no such exception, and `ShardsTest` failed: a long-lived client could no longer take over an id that it had once used in an unrelated set.
 
 **Test.** `ShardOptionsTest.joinOfASecondSetIsNotTheFirstJoinOfTheClient`.
 

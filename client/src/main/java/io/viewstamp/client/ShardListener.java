@@ -6,7 +6,7 @@ package io.viewstamp.client;
  * <p>The calls for one shard alternate and never overlap. Within a client that also holds across memberships and
  * sessions that have the same listener or the same worker name. Calls for different shards run in parallel if the set
  * was joined with {@link ShardOptions}, and otherwise one at a time. Only a call that has delayed another shard's
- * release for the whole release timeout is not waited for: that release then runs beside it, so that no shard moves
+ * release for twice the release timeout, and 5 s beyond it, is not waited for: that release then runs beside it, so that no shard moves
  * before the listener has been told.
  */
 public interface ShardListener {

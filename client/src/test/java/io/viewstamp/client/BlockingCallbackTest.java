@@ -125,14 +125,17 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
-    void serialReleasesBypassACallbackThatOutlastsTheReleaseTimeout() {
+    void serialReleasesBypassACallbackThatOutlastsTwoReleaseTimeouts() {
         blockCallbacks("released 0");
         acquireShards(SERIAL, 3);
         requestReleases(0);
         waitForEvent("released 0");
         requestReleases(1, 2);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
-        assertThat(events).endsWith("released 0");
+        assertThat(a.takeWrites()).isEmpty();
+        assertThat(events).endsWith("released 0", "resigned s/0");
         loop.advanceMillis(1);
         waitForEvent("resigned s/2");
 
@@ -150,11 +153,14 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         waitForEvent("released 0");
         requestReleases(1, 2, 3, 4, 5, 6, 7);
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
         waitForEvent("released 1");
         assertThat(events).doesNotContain("released 2");
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
         waitUntil(() ->
                 events.stream().filter(event -> event.startsWith("released")).count() == 8);
+        waitForEvent("resigned s/1");
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
 
         for (int shard = 0; shard < 8; shard++) {
@@ -173,8 +179,9 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
             waitForEvent("resigned s/0");
         }
         loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
-        waitForEvent("resigned s/0");
         waitForEvent("resigned s/1");
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
         assertThat(events).contains("released 0").doesNotContain("released 1", "lost 1");
         unblockCallbacks();
         waitUntil(() -> events.size() == 6);

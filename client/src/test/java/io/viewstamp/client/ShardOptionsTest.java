@@ -231,4 +231,16 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
                 .isEqualTo(INCARNATION);
         assertThat(second).isNotDone();
     }
+
+    @Test
+    void joinOfAnotherSetAfterALeaveIsAFirstJoin() {
+        acceptJoin(sendJoin(OPTIONS));
+        CompletableFuture<Void> left = getValue(joined).leaveAsync();
+        confirmCommands();
+        assertThat(left).isCompleted();
+
+        assertThat(session.joinShardSetAsync("t", 4, "worker", OPTIONS, this)).isNotDone();
+        assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
+                .isZero();
+    }
 }

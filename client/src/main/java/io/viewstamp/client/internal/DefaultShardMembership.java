@@ -85,6 +85,9 @@ final class DefaultShardMembership implements ShardMembership {
     /** Grants that were given up at the release timeout, and whose callback has not returned. */
     private int overdueCount;
 
+    /** True if the application has left before any replacement or loss of the session. */
+    private boolean hasLeftInOrder;
+
     private boolean joinSent;
     private boolean isMember;
     private boolean leaving;
@@ -236,6 +239,7 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     Signal startLeave() {
+        hasLeftInOrder |= !leaving && session.findExpiryReason() == null;
         leaveWithReason(LossReason.RESIGNED);
         return left;
     }
@@ -314,15 +318,13 @@ final class DefaultShardMembership implements ShardMembership {
             reject(session.createEndedFailure());
             return;
         }
-        ShardRegistry.Incarnation earlier = getIncarnations().get(getInstanceId());
-        if (earlier != null && !earlier.firstJoinEnded().hasFired()) {
-            earlier.firstJoinEnded().addListener(failure -> sendJoin());
+        if (!join.getInstanceId().isEmpty() && !tryInheritIncarnation()) {
             return;
         }
         joinSent = true;
         tokenFloor = Math.max(tokenFloor, session.getResignedRevision());
         session.openGrantStream();
-        long incarnation = earlier == null ? 0 : earlier.number();
+        long incarnation = getIncarnations().getOrDefault(getInstanceId(), 0L);
         if (incarnation == 0) {
             // This join may take effect although it is never answered, so no later one counts as the first.
             setIncarnation(session.getReference().getGeneration());
@@ -341,6 +343,25 @@ final class DefaultShardMembership implements ShardMembership {
                     reportJoinFailure(failure);
                     leaveWithReason(LossReason.RESIGNED);
                 });
+    }
+
+    /** Returns false if that needs the result of an earlier join. The join is then sent after that. */
+    private boolean tryInheritIncarnation() {
+        ShardRegistry registry = session.getContext().getShardRegistry();
+        ShardRegistry.NamespaceInstanceId key =
+                new ShardRegistry.NamespaceInstanceId(setId.namespace(), join.getInstanceId());
+        DefaultShardMembership earlier = registry.latestMemberships.get(key);
+        if (earlier != null && !earlier.hasLeftInOrder && !getIncarnations().containsKey(getInstanceId())) {
+            if (!earlier.joined.hasFired()) {
+                earlier.joined.addListener(failure -> sendJoin());
+                return false;
+            }
+            if (earlier.isMember || earlier.replaced) {
+                setIncarnation(Objects.requireNonNull(getIncarnations().get(earlier.getInstanceId())));
+            }
+        }
+        registry.latestMemberships.put(key, this);
+        return true;
     }
 
     private void reportJoinFailure(Failure failure) {
@@ -371,16 +392,16 @@ final class DefaultShardMembership implements ShardMembership {
     }
 
     private ShardRegistry.InstanceId getInstanceId() {
-        return new ShardRegistry.InstanceId(setId.namespace(), join.getInstanceId());
+        return new ShardRegistry.InstanceId(setId, join.getInstanceId());
     }
 
-    private Map<ShardRegistry.InstanceId, ShardRegistry.Incarnation> getIncarnations() {
+    private Map<ShardRegistry.InstanceId, Long> getIncarnations() {
         return session.getContext().getShardRegistry().incarnations;
     }
 
     private void setIncarnation(long incarnation) {
         if (!join.getInstanceId().isEmpty()) {
-            getIncarnations().put(getInstanceId(), new ShardRegistry.Incarnation(incarnation, joined));
+            getIncarnations().put(getInstanceId(), incarnation);
         }
     }
 

@@ -36,6 +36,8 @@ final class ShardHolder implements DefaultLeadership.Holder {
 
     private static final ThreadLocal<@Nullable DefaultShardMembership> CALLBACK_MEMBERSHIP = new ThreadLocal<>();
 
+    private static final long MIN_BYPASS_MARGIN_NANOS = 5 * Durations.SECOND_NANOS;
+
     private final DefaultShardMembership membership;
     private final ClientContext context;
     private final int shard;
@@ -245,12 +247,14 @@ final class ShardHolder implements DefaultLeadership.Holder {
         // A callback that starts now either gets the whole timeout, or learns that the grant is given up.
         synchronized (this) {
             long startNanos = Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos);
-            long deadlineNanos = Math.max(lossNanos, startNanos) + getReleaseTimeoutNanos();
+            boolean hasStarted = listenerState.callbacks.hasStarted(Objects.requireNonNull(latestTask));
+            long deadlineNanos =
+                    Math.max(lossNanos, startNanos) + (hasStarted ? getReleaseTimeoutNanos() : getBypassTimeoutNanos());
             if (nowNanos < deadlineNanos) {
-                releaseAlarm.wakeAt(deadlineNanos);
+                releaseAlarm.wakeAt(Math.min(deadlineNanos, nowNanos + getReleaseTimeoutNanos()));
                 return;
             }
-            if (listenerState.callbacks.hasStarted(Objects.requireNonNull(latestTask))) {
+            if (hasStarted) {
                 if (!membership.getOptions().hasForcedRelease()) {
                     return;
                 }
@@ -263,7 +267,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
         }
         LoggerFactory.getLogger(ShardHolder.class)
                 .error(
-                        "releasing {} on another thread, because a callback has not returned within releaseTimeout={}",
+                        "releasing {} on another thread, because a callback has far outlasted releaseTimeout={}",
                         ownership,
                         membership.getOptions().getReleaseTimeout());
         listenerState.lastCallbackStartNanos = nowNanos;
@@ -288,6 +292,14 @@ final class ShardHolder implements DefaultLeadership.Holder {
             failQueuedAcquisitions();
         }
         ownership.startRelease();
+    }
+
+    /** Callbacks that are merely slow stay serial. */
+    private long getBypassTimeoutNanos() {
+        long timeoutNanos = getReleaseTimeoutNanos();
+        return isSerial && !listenerState.callbacks.hasBypassedTask()
+                ? timeoutNanos + Math.max(timeoutNanos, MIN_BYPASS_MARGIN_NANOS)
+                : timeoutNanos;
     }
 
     private long getReleaseTimeoutNanos() {

@@ -20,10 +20,9 @@ final class ShardRegistry {
 
     private record ShardId(SetId setId, int shard) {}
 
-    record InstanceId(String namespace, String id) {}
+    record InstanceId(SetId setId, String id) {}
 
-    /** The rank of this client among the processes with one instance id. It is the same in every set, so that the same one wins. */
-    record Incarnation(long number, Signal firstJoinEnded) {}
+    record NamespaceInstanceId(String namespace, String id) {}
 
     /** What the grants of one listener in one set share, across memberships. */
     static final class ListenerState {
@@ -46,7 +45,10 @@ final class ShardRegistry {
     private final Map<SetId, IdentityHashMap<ShardListener, ListenerState>> listenersBySet = new HashMap<>();
 
     /** Kept for the life of the client, so that only its first join with an instance id displaces a newer process. */
-    final Map<InstanceId, Incarnation> incarnations = new HashMap<>();
+    final Map<InstanceId, Long> incarnations = new HashMap<>();
+
+    /** The membership whose incarnation the first join of another set repeats, so that the same process wins in both. */
+    final Map<NamespaceInstanceId, DefaultShardMembership> latestMemberships = new HashMap<>();
 
     /** See {@link HandoffWarmUp}. */
     boolean isWarmedUp;

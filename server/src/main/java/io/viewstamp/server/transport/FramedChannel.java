@@ -170,7 +170,7 @@ public final class FramedChannel implements ConnectionHandler {
         }
         try {
             getListener().onFrame(buffer, offset, length);
-        } catch (IOException e) {
+        } catch (IOException | IllegalArgumentException e) {
             LOG.debug("Cannot handle a frame of {} bytes", length, e);
             abort(e.toString());
         } catch (RuntimeException e) {
