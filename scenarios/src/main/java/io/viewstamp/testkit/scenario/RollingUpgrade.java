@@ -91,6 +91,9 @@ final class RollingUpgrade implements Scenario {
             changeVersion(run, node, true);
         }
         if (earlierLevel < FeatureLevel.CURRENT) {
+            checkDeadNodeHoldsLevels(run, nodes.getLast(), earlierLevel);
+            changeVersion(run, nodes.getLast(), true);
+            waitForCurrentLevel(run);
             checkOutdatedNodeExcluded(run, nodes.getLast());
         }
         changeVersion(run, nodes.getLast(), true);
@@ -202,11 +205,32 @@ final class RollingUpgrade implements Scenario {
         return level;
     }
 
-    /** The levels rise while {@code outdatedNode} is dead. It then returns with the earlier build and no replicas. */
+    /** The last node of the earlier build stays dead for twice the replacement timeout, and then returns. */
+    private static void checkDeadNodeHoldsLevels(ScenarioRun run, LocalNode earlierNode, int earlierLevel)
+            throws InterruptedException {
+        LOG.info("absence of {}, the last node of the earlier build", earlierNode);
+        killUntilReplaced(run, earlierNode);
+        Thread.sleep(REPLACEMENT_TIMEOUT);
+        earlierNode.start();
+        List<String> nodes = run.listNodes();
+        run.observer.waitForStatus(
+                "all nodes",
+                nodes.getFirst(),
+                ClusterObserver.LOCAL_STATE,
+                POLL_INTERVAL,
+                status -> Agreement.findAbsentNodes(status, nodes));
+        run.checks.check(
+                checkLevelsUnchanged(run, earlierNode) == earlierLevel,
+                earlierNode + " has returned with another feature_level");
+    }
+
+    /** After the levels have risen, {@code outdatedNode} returns with the earlier build and no replicas. */
     private static void checkOutdatedNodeExcluded(ScenarioRun run, LocalNode outdatedNode) throws InterruptedException {
         LOG.info("return of {} after the feature level has risen", outdatedNode);
         killUntilReplaced(run, outdatedNode);
-        waitForCurrentLevel(run);
+        outdatedNode.getDisk().wipe();
+        outdatedNode.deleteRuntimeDirectory();
+        outdatedNode.setUpgraded(false);
         outdatedNode.start();
         List<String> nodes = run.listNodes();
         run.observer.waitForStatus(
@@ -215,6 +239,17 @@ final class RollingUpgrade implements Scenario {
                 ClusterObserver.LOCAL_STATE,
                 POLL_INTERVAL,
                 status -> Agreement.findAbsentNodes(status, nodes));
+        // Without its disk, the node must first learn which of its own gossip entries it has to supersede.
+        run.observer.waitForStatus(
+                "the feature_level of " + outdatedNode,
+                nodes.getFirst(),
+                ClusterObserver.LOCAL_STATE,
+                POLL_INTERVAL,
+                status -> status.getNodesList().stream()
+                        .filter(node -> node.getName().equals(outdatedNode.getName())
+                                && node.getFeatureLevel() == FeatureLevel.CURRENT)
+                        .map(node -> node.getName() + " still has the current level")
+                        .toList());
         try {
             run.observer
                     .getAdmin(nodes.getFirst())
