@@ -7,7 +7,8 @@
 **Cause.** One thread parsed the answers and copied the other output. Blocked, it also held the lock that the final flush needs.
 
 **Fix.** A second thread copies the output from a queue of 16 MiB. Beyond that the command blocks, as it would on a pipe, and no output is dropped.
-At the end `shards join` waits for its reader, but after a stop signal for only one release timeout.
+At the end `shards join` waits for its reader, but after a stop signal for only one release timeout. It then exits with 143, because
+output was lost; the tester's script expects 0, and so still fails on that point.
 
 **Test.** `ShardsTest.blockedOutputPreventsNeitherAHandoffNorTheExit` failed without the fix.
 

@@ -18,3 +18,4 @@ that waits for recovery; `ManifestTest` failed, and such a node is now unready.
 `update.sh` ran once against that control plane, from the 0.2.0 manifest with one unready pod: it replaced that pod first and the others one at a time.
 
 **Cost.** An upgrade needs one more command, and `kubectl rollout` no longer applies. The pause of 10 s between pods is gone, since a budget has none.
+While all pods run, a group without a primary no longer blocks the eviction of one of them.

@@ -194,7 +194,7 @@ class ElectTest {
 
     @Test
     void terminationSignalToAllProcessesLeavesTheTreeGuarded() throws Exception {
-        Process elect = startTree("terminated");
+        Process elect = cli.startProcess("elect", "terminated", "--", "sh", "-c", PROCESS_TREE);
         List<Long> pids = readPids(elect);
 
         Stream.concat(elect.descendants(), Stream.of(elect.toHandle())).toList().forEach(ProcessHandle::destroy);
@@ -204,7 +204,7 @@ class ElectTest {
 
     @Test
     void killedWatchdogIsReplaced() throws Exception {
-        Process elect = startTree("replaced");
+        Process elect = cli.startProcess("elect", "replaced", "--", "sh", "-c", PROCESS_TREE);
         List<Long> pids = readPids(elect);
 
         Signal.KILL.sendToProcess(findWatchdogPid(elect));
@@ -302,9 +302,9 @@ class ElectTest {
         assertThat(CommandRunner.readLine(elect)).isEqualTo(directory + " (deleted)");
     }
 
-    /** The leader, whose TTL is 3 s, must outlast several renewals, and its tree must end with it. */
+    /** The leader, whose TTL is 10 s, must outlast several renewals, and its tree must end with it. */
     private static void assertStillGuarded(Process elect, String election, List<Long> pids) throws Exception {
-        assertThat(elect.waitFor(Duration.ofSeconds(4))).as("elect has exited").isFalse();
+        assertThat(elect.waitFor(Duration.ofSeconds(11))).as("elect has exited").isFalse();
         assertThat(pids).allMatch(ElectTest::isRunning);
         Signal.KILL.sendToProcess(elect.pid());
         assertEndedBeforeSuccessor(election, pids);
