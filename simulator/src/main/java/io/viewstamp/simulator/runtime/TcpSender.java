@@ -41,7 +41,8 @@ final class TcpSender {
     }
 
     void write(List<byte[]> frames, boolean last) {
-        if (localQueue.isUnlimited() && remoteQueue.isUnlimited()) {
+        // Frames from before the end of a limit must not be overtaken.
+        if (localQueue.isUnlimited() && remoteQueue.isUnlimited() && unsentFrames.isEmpty()) {
             output.addSegment(0, frames, last);
         } else {
             unsentFrames.addAll(frames);
