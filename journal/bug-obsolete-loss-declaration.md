@@ -13,7 +13,7 @@ trigger needed no old disk: a member whose link to n3 was down during n3's recov
 - at any message from the member. Replicas probe a declared member that looks reachable, because a declaration can arrive after the return, and an idle group is silent;
 - when a crash vector shows that the member has begun a recovery. A recovery registers its incarnation with f+1 others, at most f
   have lost state, and a group recovery polls all of them, so an old disk always learns it;
-- on a disk that is provably old or corrupt.
+- on a disk that is corrupt, or that the watermark or a crash vector proves old.
 
 A group recovery raises the incarnation of an omitted member too. It now adds 2^20, so that others can tell an exclusion from a return.
 Releases up to 0.2.0 add 1, which ends the declaration on newer nodes. That is safe, and the operator repeats the command.

@@ -21,5 +21,6 @@ A sync of 2 s or more still marks its node as failed, so a majority of such disk
 On real processes, 6 namespaces on slow disks served after 10 s, and 14 namespaces behind a link of 40 Mbit/s after 42 s, of which the data needs 36 s.
 
 My first simulated slow disk delayed only the start of a batch, and found nothing: a real write waits for the running sync and then for its own.
+Lifting a packet limit let simulated frames overtake queued ones, which showed as a watch out of order in seed 47001142. That was the model's fault.
 
 **Cost.** After several failed views, a primary whose backups run but do not answer steps down after 12 s instead of 3 s.

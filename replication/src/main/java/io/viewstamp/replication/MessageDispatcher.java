@@ -172,7 +172,9 @@ final class MessageDispatcher {
             return;
         }
         // An incarnation is durable before anyone hears of it, so this disk is old, or another process took over.
-        metadata.stateLost = true;
+        if (!metadata.stateLost) {
+            context.markStateLost();
+        }
         if (context.incarnationChosen) {
             // An incarnation from before this start shows an obsolete disk, not a second process.
             boolean obsoleteDisk = !context.incarnationConfirmed && !excluded && !context.host.isDiskTrusted();

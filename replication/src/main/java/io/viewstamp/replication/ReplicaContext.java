@@ -41,7 +41,7 @@ final class ReplicaContext {
     /** False from a restart without recovery until f other members have accepted the incarnation. */
     boolean incarnationConfirmed = true;
 
-    /** True from a start without the latest metadata until a recovery has chosen its incarnation. */
+    /** True from the discovery that the metadata is not the latest until a recovery has chosen its incarnation. */
     boolean incarnationForgotten;
 
     private final ArrayDeque<HeldMessage> heldMessages = new ArrayDeque<>();
@@ -120,6 +120,13 @@ final class ReplicaContext {
             HeldMessage held = heldMessages.removeFirst();
             host.send(held.node(), held.envelope());
         }
+    }
+
+    /** The disk has proved old or corrupt, so its declarations and its incarnation may be obsolete. */
+    void markStateLost() {
+        metadata.stateLost = true;
+        metadata.declaredLost.clear();
+        incarnationForgotten = true;
     }
 
     void discardDownload() {

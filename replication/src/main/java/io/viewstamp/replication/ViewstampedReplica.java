@@ -76,9 +76,7 @@ public final class ViewstampedReplica implements Replica {
 
     private void markRecoveryRequired(StoredReplica.Condition condition) {
         if (condition != StoredReplica.Condition.UNVERIFIED) {
-            metadata.stateLost = true;
-            metadata.declaredLost.clear();
-            context.incarnationForgotten = true;
+            context.markStateLost();
         }
         switch (metadata.mode) {
             case MEMBER, RECOVERING -> metadata.mode = Mode.RECOVERING;

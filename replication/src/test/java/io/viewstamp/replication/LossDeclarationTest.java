@@ -88,6 +88,21 @@ class LossDeclarationTest extends ScriptedGroupTest {
     }
 
     @Test
+    void declarationOnASupersededDiskEnds() {
+        var five = new TestGroup(1, "A", "B", "C", "D", "E");
+        TestNode node = five.getNode("B");
+        five.getNode("E").kill();
+        node.replica.declareLost(0, "E");
+        five.run(100);
+        TestNode.Disk oldDisk = node.durableDisk;
+        node.reboot();
+        five.run(1_000);
+        node.restart(oldDisk, StoredReplica.Condition.CURRENT);
+        five.run(100);
+        assertThat(node.replica.getReport().declaredLost()).isEmpty();
+    }
+
+    @Test
     void declarationOutlastsGroupRecoveriesWithoutTheMember() {
         group.commit("w");
         c.kill();

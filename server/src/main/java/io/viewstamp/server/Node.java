@@ -396,6 +396,12 @@ public final class Node {
             });
         }
 
+        /** The previous process may have exited at its first superseded replica, and the others are superseded too. */
+        @Override
+        public void onStartedWithLostState() {
+            supersessionGraceEndNanos = runtime.getNanoTime() + SUPERSESSION_GRACE_NANOS;
+        }
+
         @Override
         public void onListening() {
             LOG.info("Node {} accepts connections as {}", identity.name(), identity.advertisedAddress());

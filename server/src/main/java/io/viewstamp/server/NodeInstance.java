@@ -70,6 +70,9 @@ public final class NodeInstance {
 
     /** Learns how the run goes. Any thread may call it. */
     public interface Supervisor {
+        /** A stored replica had lost its state before this run began. */
+        void onStartedWithLostState();
+
         void onListening();
 
         void onListenFailed(IOException cause);
@@ -165,6 +168,9 @@ public final class NodeInstance {
                 .getControlLoop()
                 .execute(() -> dataPlane.collectReports(replicas -> {
                     updateLedger();
+                    if (replicas.stream().anyMatch(replica -> replica.report().stateLost())) {
+                        supervisor.onStartedWithLostState();
+                    }
                     controlPlane = controlPlaneFactory.apply(dataPlane);
                     controlPlane.start(nodeRecords, replicas);
                     callsBeforeStart.forEach(this::callControlPlane);

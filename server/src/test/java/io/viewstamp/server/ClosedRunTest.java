@@ -25,6 +25,7 @@ class ClosedRunTest {
                 connection.sendRequest(cluster.createPut("key", "value"));
                 waitUntil("the node has failed to reopen", () -> node.storageFailureCount.get() >= 2);
             }
+            node.awaitQueuedTasks();
             System.gc();
             assertThat(replica.refersTo(null))
                     .as("the closed run was collected")

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -105,6 +106,13 @@ final class TestNode implements NodeObserver {
             runtime.close();
             node = null;
         }
+    }
+
+    /** Returns once each event loop has run the tasks that were queued before the call. */
+    void awaitQueuedTasks() {
+        runtime.getReplicaLoops()
+                .forEach(loop -> CompletableFuture.runAsync(() -> {}, loop).join());
+        node.pingControlLoop().join();
     }
 
     void handOverAndStop() {

@@ -282,6 +282,7 @@ public final class Simulation {
             workload.resumeNode(node);
             workload.resetProgress();
             awaitProgress("return of a lost node", workload::listMissingRecovery);
+            cluster.getMonitor().forbidExits();
         }
     }
 

@@ -77,6 +77,14 @@ class SimulationTest {
         assertThat(Simulation.runSeed(-seed, null, null).traceHash()).isNotEqualTo(first.traceHash());
     }
 
+    /** About one such seed in ten has several groups that recover without the node. */
+    @Test
+    void nodeThatWasDeclaredLostExitsAtMostOnce() {
+        int exitCode = runCommand(
+                "--phase", "RETURN_AFTER_DECLARED_LOSS", "--seed", "49000000", "--runs", "31", "--threads", "2");
+        assertThat(exitCode).as(errors.toString()).isZero();
+    }
+
     @Test
     void rejectsAnInvalidRunCount() {
         assertThat(runCommand("--runs", "0")).isEqualTo(2);

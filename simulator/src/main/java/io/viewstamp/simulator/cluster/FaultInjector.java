@@ -263,7 +263,7 @@ public final class FaultInjector {
         if (absent == null) {
             return null;
         }
-        cluster.getMonitor().allowExitsAfterDeclaredLoss(absent.getName());
+        cluster.getMonitor().allowOneExit(absent.getName());
         injectFault(drawElement(random, List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATION)), absent, durationNanos);
         rebootOtherMachines(absent);
         return absent.getName();

@@ -44,7 +44,7 @@ public final class ReplicaMonitor {
     private final ShutdownInvariant shutdowns = new ShutdownInvariant();
     private final Map<String, Long> lastingFaultStartNanosByNode = new HashMap<>();
     private final Set<String> fullDiskNodes = new TreeSet<>();
-    private final Map<String, Integer> allowedExitCountsByNode = new HashMap<>();
+    private final Set<String> nodesAllowedToExit = new TreeSet<>();
     private Consumer<String> onTransition = _ -> {};
     private Consumer<String> onCommit = _ -> {};
     private BiConsumer<String, ReplicaReport> onReport = (_, _) -> {};
@@ -74,14 +74,17 @@ public final class ReplicaMonitor {
         return shutdowns;
     }
 
-    /** Each group that recovers without {@code node} may end one of its processes. No other fault may end any. */
-    void allowExitsAfterDeclaredLoss(String node) {
-        allowedExitCountsByNode.put(node, groups.size());
+    /** A node that returns after it was declared lost may exit once. No other fault may end a process. */
+    void allowOneExit(String node) {
+        nodesAllowedToExit.add(node);
+    }
+
+    public void forbidExits() {
+        nodesAllowedToExit.clear();
     }
 
     void checkExit(String node, String message) {
-        if (!message.contains("another process has recovered group")
-                || allowedExitCountsByNode.merge(node, -1, Integer::sum) < 0) {
+        if (!message.contains("another process has recovered group") || !nodesAllowedToExit.remove(node)) {
             reportViolation(node + " exited: " + message);
         }
     }
