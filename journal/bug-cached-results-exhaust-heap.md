@@ -13,4 +13,5 @@ client would also have disturbed its next write, so that is done only for surplu
 
 **Test.** `HeapAccountingTest` (cached ranges), `ResultEvictorTest`.
 
-**Cost.** Each member encodes each result. On a nearly full node, a retry after over 15 s can end with an unknown outcome.
+**Cost.** Each member encodes each result. A primary keeps a result until its request times out, but its successor does not know that timeout. On a
+nearly full node, a retry over 15 s after a view change can therefore end with an unknown outcome.

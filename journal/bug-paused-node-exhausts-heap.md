@@ -19,9 +19,13 @@ lag would refuse writes to nodes with plenty.
 
 **Failed attempts.** The first filter had three faults, of which a run with a rebooted full node showed two. The repeated requests of a recovering
 member kept the primary's log pinned, so it was never offered the checkpoint. Its history, which no compaction reached, kept the node's window closed; it
-now counts as state. And the first 16 KiB of any message passed, so small overwrites added history without a limit.
+now counts as state. And the first 16 KiB of any message passed, so small overwrites added history without a limit. Then three restarts took such a node from 178 to
+227 MiB of its 232: it accepted checkpoints while its own states counted only with their file sizes. The stored log and an unloaded state now count too.
 
 **Test.** `MemoryPressureTest.pausedBackup...`, `MemoryLedgerTest`.
 
 **Cost.** New keys are refused at 60 to 70% of the heap instead of 75%; the scenario stores about 117 MB instead of 146 MB. Backups decode each entry
 twice.
+
+`MemoryBudgetTest` required the former limit of 75%, which is part of the cause. Its heap grew from 4 to 5 MiB, so that the limit stays 3 MiB and its
+workloads still meet that limit where they did. It no longer requires that 70% of a heap can be filled, and its bound for a returning backup is 80% of the larger heap.

@@ -22,6 +22,7 @@ final class KeyStore {
     final History history = new History(tree);
     final DeletionSummary deletions = new DeletionSummary();
     final QueueIndex queues = new QueueIndex(tree);
+    final RecordSizes sizes = new RecordSizes();
     final LockKeys lockKeys = new LockKeys();
     final HistoryIndex historyIndex = new HistoryIndex(history);
 
@@ -171,6 +172,7 @@ final class KeyStore {
     private void updateIndexes(byte @Nullable [] removed, byte @Nullable [] added) {
         if (removed != null) {
             storedBytes -= removed.length;
+            sizes.countRecord(removed, -1);
             heapBytes -= HeapSizes.estimateRecord(removed);
             long sessionId = Records.getSessionId(removed);
             if (sessionId != 0) {
@@ -185,6 +187,7 @@ final class KeyStore {
         }
         if (added != null) {
             storedBytes += added.length;
+            sizes.countRecord(added, 1);
             heapBytes += HeapSizes.estimateRecord(added);
             long sessionId = Records.getSessionId(added);
             if (sessionId != 0) {

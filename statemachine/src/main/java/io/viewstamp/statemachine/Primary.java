@@ -107,6 +107,7 @@ final class Primary {
                 return false;
             }
             checkSubmitted(log.submit(put, caller));
+            resultEvictor.keepResults(put.write().clientId(), put.timeoutMillis());
             backlog.addWrite(log.getLastOpNumber(), cost);
             return true;
         }
@@ -129,6 +130,7 @@ final class Primary {
         }
         checkSubmitted(log.submit(entry.build(), decoded, caller));
         backlog.addWrite(log.getLastOpNumber(), cost);
+        resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
         countRevocation(command, 1);
         return true;
     }

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.format.LogEntry;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * Discards, through the log, the large cached results of idle clients while memory is short. Only a client's next write
@@ -26,6 +27,10 @@ final class ResultEvictor {
     private final ServingClock clock;
     private final LogWriter log;
     private Long2LongMap nextNumbersByClientId = Long2LongMaps.EMPTY_MAP;
+
+    /** When each client stops retrying, if that may be after it has become idle. Another primary does not know these. */
+    private final Long2LongMap deadlineMillisByClientId = new Long2LongOpenHashMap(0);
+
     private long lastCheckMillis;
     private int admittedClientCount;
     private long lastEvictedClientId;
@@ -36,6 +41,14 @@ final class ResultEvictor {
         this.clock = clock;
         this.log = log;
         this.admittedClientCount = state.clients.getClientCount();
+    }
+
+    /** Keeps the results of a client for as long as it may retry a write that has {@code timeoutMillis} left. */
+    void keepResults(long clientId, int timeoutMillis) {
+        if (Integer.toUnsignedLong(timeoutMillis) > INTERVAL_MILLIS && state.clients.hasClient(clientId)) {
+            long deadlineMillis = clock.getElapsedMillis() + Integer.toUnsignedLong(timeoutMillis);
+            deadlineMillisByClientId.put(clientId, Math.max(deadlineMillis, deadlineMillisByClientId.get(clientId)));
+        }
     }
 
     void tick() {
@@ -72,12 +85,17 @@ final class ResultEvictor {
             return;
         }
         lastCheckMillis = clock.getElapsedMillis();
+        deadlineMillisByClientId
+                .long2LongEntrySet()
+                .removeIf(entry ->
+                        entry.getLongValue() <= lastCheckMillis || !state.clients.hasClient(entry.getLongKey()));
         Long2LongMap earlierNumbers = nextNumbersByClientId;
         nextNumbersByClientId =
                 isMemoryShort() ? state.clients.findClientsWithResults(MIN_RESULT_BYTES) : Long2LongMaps.EMPTY_MAP;
         for (Long2LongMap.Entry client : nextNumbersByClientId.long2LongEntrySet()) {
             long nextNumber = client.getLongValue();
-            if (earlierNumbers.get(client.getLongKey()) == nextNumber) {
+            if (earlierNumbers.get(client.getLongKey()) == nextNumber
+                    && !deadlineMillisByClientId.containsKey(client.getLongKey())) {
                 submitWrite(client.getLongKey(), nextNumber - 1, nextNumber);
             }
         }

@@ -3,8 +3,8 @@ package io.viewstamp.statemachine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Limits the writes that a primary has logged and not yet applied. No member has measured their memory, and every read
@@ -24,13 +24,16 @@ final class WriteBacklog {
     /** A write that processes at most this many records does not wait for {@link #MAX_RECORD_COUNT}. */
     private static final long MAX_SHORT_WRITE_RECORD_COUNT = 256;
 
-    private record UnappliedWrite(long opNumber, long bytes, long recordCount, Map<ByteString, Integer> largeValues) {}
+    private record UnappliedWrite(
+            long opNumber, long bytes, long recordCount, long smallPutBytes, Map<ByteString, Integer> largeValues) {}
 
     /** @param opNumber of the last write that stores a large value under the key */
     private record LargestValue(int bytes, long opNumber) {}
 
     private final ArrayDeque<UnappliedWrite> writes = new ArrayDeque<>();
-    private final Map<ByteString, LargestValue> largestValuesByKey = new HashMap<>();
+    private final TreeMap<ByteString, LargestValue> largestValuesByKey =
+            new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    private long smallPutBytes;
     private long smallWriteBytes;
     private long largeWriteBytes;
     private long recordCount;
@@ -41,8 +44,8 @@ final class WriteBacklog {
     }
 
     void addWrite(long opNumber, WriteCost cost) {
-        UnappliedWrite write =
-                new UnappliedWrite(opNumber, cost.getBytes(), cost.getRecordCount(), cost.getLargeValues());
+        UnappliedWrite write = new UnappliedWrite(
+                opNumber, cost.getBytes(), cost.getRecordCount(), cost.getSmallPutBytes(), cost.getLargeValues());
         writes.add(write);
         countWrite(write, 1);
         write.largeValues()
@@ -69,9 +72,27 @@ final class WriteBacklog {
             largeWriteBytes += sign * write.bytes();
         }
         recordCount += sign * write.recordCount();
+        smallPutBytes += sign * write.smallPutBytes();
     }
 
-    /** Returns the length of the largest value that an unapplied write may store under {@code key}, or 0 if it is small. */
+    /** Returns an upper bound of the length of {@code maxCount} records that unapplied writes may store in {@code range}. */
+    long getMaxPutBytes(KeyRange range, long maxCount) {
+        long totalBytes = smallPutBytes;
+        long maxRecordBytes = MAX_UNTRACKED_VALUE_BYTES;
+        ByteString end = range.end == null ? null : UnsafeByteOperations.unsafeWrap(range.end);
+        for (Map.Entry<ByteString, LargestValue> entry : largestValuesByKey
+                .tailMap(UnsafeByteOperations.unsafeWrap(range.start))
+                .entrySet()) {
+            if (end != null && ByteString.unsignedLexicographicalComparator().compare(entry.getKey(), end) >= 0) {
+                break;
+            }
+            totalBytes += entry.getValue().bytes();
+            maxRecordBytes = Math.max(maxRecordBytes, entry.getValue().bytes());
+        }
+        return Math.min(totalBytes, maxCount * maxRecordBytes);
+    }
+
+    /** Returns the length of the largest record that an unapplied write may store under {@code key}, or 0 if it is small. */
     int getLargestValueBytes(byte[] key) {
         LargestValue value =
                 largestValuesByKey.isEmpty() ? null : largestValuesByKey.get(UnsafeByteOperations.unsafeWrap(key));

@@ -12,6 +12,7 @@ import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 
@@ -23,8 +24,8 @@ final class WriteCost {
     /** Of a log entry and its result in the client table. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
-    /** The records of a range that are read to estimate the size of the others. */
-    private static final int SAMPLE_RECORD_COUNT = 16;
+    /** A range with more records is assumed to hold the largest of the namespace. */
+    private static final int MAX_MEASURED_RECORD_COUNT = 256;
 
     /** The heap beyond that of the log entry: new records, the history, and the cached result. */
     private long effectBytes;
@@ -32,10 +33,13 @@ final class WriteCost {
     private long resultBytes;
     private long entryBytes;
 
+    /** The length of the records that the write may store, other than those of {@link #largeValues}. */
+    private long smallPutBytes;
+
     /** In the unit of {@link WorkBudget}. */
     private long recordCount;
 
-    /** By key, the length of each value above {@link WriteBacklog#MAX_UNTRACKED_VALUE_BYTES} that the write may store. */
+    /** By key, the length of each record above {@link WriteBacklog#MAX_UNTRACKED_VALUE_BYTES} that the write may store. */
     private Map<ByteString, Integer> largeValues = Map.of();
 
     private final NamespaceState state;
@@ -73,6 +77,10 @@ final class WriteCost {
         return ENTRY_OVERHEAD_BYTES + Math.max(entryBytes, effectBytes) + Math.min(resultBytes, maxResultBytes);
     }
 
+    long getSmallPutBytes() {
+        return smallPutBytes;
+    }
+
     long getRecordCount() {
         return recordCount;
     }
@@ -93,6 +101,7 @@ final class WriteCost {
         effectBytes += Math.max(success.effectBytes, failure.effectBytes);
         resultBytes += Math.max(success.resultBytes, failure.resultBytes);
         recordCount += Math.max(success.recordCount, failure.recordCount);
+        smallPutBytes += Math.max(success.smallPutBytes, failure.smallPutBytes);
         success.largeValues.forEach(this::addLargeValue);
         failure.largeValues.forEach(this::addLargeValue);
         // The primary keeps the parsed request until it is applied.
@@ -124,8 +133,11 @@ final class WriteCost {
         // A kept value is copied into the new record and into the history, while a snapshot may retain the original.
         effectBytes += (keepsValue ? 2L : 1L) * HeapSizes.estimateRecord(length, false);
         resultBytes += returnsPrevious ? previousLength : 0;
-        if (valueBytes > WriteBacklog.MAX_UNTRACKED_VALUE_BYTES) {
-            addLargeValue(UnsafeByteOperations.unsafeWrap(key), valueBytes);
+        int storedLength = Records.HEADER_BYTES + key.length + valueBytes;
+        if (storedLength > WriteBacklog.MAX_UNTRACKED_VALUE_BYTES) {
+            addLargeValue(UnsafeByteOperations.unsafeWrap(key), storedLength);
+        } else {
+            smallPutBytes += storedLength;
         }
     }
 
@@ -146,7 +158,7 @@ final class WriteCost {
         KeyRange range = KeyRange.of(deletion.getKey(), deletion.getRangeEnd());
         int count = state.keys.tree.countRecords(range);
         recordCount += count;
-        resultBytes += deletion.getReturnPrevious() ? estimatePageBytes(range, count, true) : 0;
+        resultBytes += deletion.getReturnPrevious() ? computeMaxPageBytes(range, count, 0, true) : 0;
     }
 
     private void addRead(RangeRequest read) {
@@ -164,24 +176,25 @@ final class WriteCost {
         }
         if (!read.getCountOnly()) {
             recordCount += isFiltered || read.getSortTarget() != RangeRequest.SortTarget.KEY ? count : returnedCount;
-            resultBytes += estimatePageBytes(range, returnedCount, !read.getKeysOnly());
+            resultBytes += computeMaxPageBytes(range, count, read.getLimit(), !read.getKeysOnly());
         }
     }
 
-    private long estimatePageBytes(KeyRange range, long returnedCount, boolean withValues) {
+    /** Returns an upper bound for {@code limit} records, or all for 0, of a range that has {@code count} at present. */
+    private long computeMaxPageBytes(KeyRange range, int count, long limit, boolean withValues) {
         if (range.isSingleKey) {
             return withValues ? estimateRecordLength(range.start) : Records.HEADER_BYTES + range.start.length;
         }
-        KeyTree.Cursor records = state.keys.tree.openCursor(range, false);
-        long recordBytes = 0;
-        for (int index = 0; index < SAMPLE_RECORD_COUNT; index++) {
-            byte[] record = records.pollRecord();
-            if (record == null) {
-                return returnedCount * recordBytes;
-            }
-            recordBytes = Math.max(recordBytes, ResponseLimit.getResponseBytes(record, withValues));
+        long maxCount = limit > 0 ? Math.min(limit, Integer.MAX_VALUE) : Integer.MAX_VALUE;
+        long unappliedBytes = backlog.getMaxPutBytes(range, maxCount);
+        if (count > MAX_MEASURED_RECORD_COUNT) {
+            return unappliedBytes + state.keys.sizes.getMaxBytes(Math.min(count, maxCount));
         }
-        long meanBytes = withValues ? state.keys.getStoredBytes() / state.keys.tree.getRecordCount() : 0;
-        return returnedCount * Math.max(recordBytes, meanBytes);
+        IntSummaryStatistics lengths = new IntSummaryStatistics();
+        state.keys.tree.scan(range, false, record -> {
+            lengths.accept(ResponseLimit.getResponseBytes(record, withValues));
+            return true;
+        });
+        return unappliedBytes + Math.min(lengths.getSum(), maxCount * Math.max(0, lengths.getMax()));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,10 +14,12 @@ class ResultEvictorTest {
     private final TestGroup group = TestGroup.createActive();
     private final long clientId = group.execute(Requests.registerClient()).getClientId();
 
+    private int timeoutMillis = 10_000;
+
     private Response deleteWithPreviousValue() {
         Command.Builder deletion = Requests.delete("key", "");
         deletion.getDeleteRangeBuilder().setReturnPrevious(true);
-        return group.call(Requests.writeNumbered(clientId, 1, 1, deletion));
+        return group.call(Requests.writeNumbered(clientId, 1, 1, deletion).setTimeoutMillis(timeoutMillis));
     }
 
     @BeforeEach
@@ -40,6 +43,31 @@ class ResultEvictorTest {
 
         assertThat(group.backup.getStateBytes()).isEqualTo(stateBytes);
         assertThat(deleteWithPreviousValue()).isEqualTo(first);
+    }
+
+    @Test
+    void resultStaysOnAFullNodeUntilItsRequestTimesOut() {
+        timeoutMillis = 90_000;
+        deleteWithPreviousValue();
+        group.freeBytes = 0;
+        group.advanceTime(89_000);
+        assertThat(group.backup.getStateBytes()).isGreaterThan(1_000_000);
+        group.advanceTime(17_000);
+
+        assertThat(group.backup.getStateBytes()).isLessThan(10_000);
+    }
+
+    @Test
+    @ExpectedFailure("A new primary of a nearly full node discards large results before their requests time out")
+    void resultStaysUntilItsRequestTimesOutAlsoAfterAViewChange() {
+        timeoutMillis = 90_000;
+        deleteWithPreviousValue();
+        group.freeBytes = 0;
+        group.changeView(true, 0);
+        group.advanceTime(60_000);
+
+        assertThat(deleteWithPreviousValue().getWrite().getDeleteRange().getDeletedCount())
+                .isOne();
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Short requests with large effects must wait before the log. */
 class WriteBacklogTest {
@@ -68,6 +70,22 @@ class WriteBacklogTest {
     @Test
     void cachedResultCounts() {
         group.execute(Requests.put("key", LARGE_VALUE));
+        Command.Builder txn = Requests.executeAll(Requests.put("own", ""));
+        txn.getTxnBuilder().addSuccessBuilder().setRange(Requests.selectRange("k", "l"));
+
+        assertThat(countLoggedWrites(txn)).isBetween(1, 8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, true", "300, true", "16, false"})
+    void cachedResultCountsALargeValueBehindSmallOnes(int smallCount, boolean isApplied) {
+        for (int index = 0; index < 5000; index++) {
+            group.execute(Requests.put((index < smallCount ? "k" : "other") + index, ""));
+        }
+        group.send(Requests.write(Requests.put("kz", LARGE_VALUE)));
+        if (isApplied) {
+            group.runUntilIdle();
+        }
         Command.Builder txn = Requests.executeAll(Requests.put("own", ""));
         txn.getTxnBuilder().addSuccessBuilder().setRange(Requests.selectRange("k", "l"));
 

@@ -135,11 +135,12 @@ public final class MemoryLedger {
         return receivedBytes.get() + addedBytes < Math.min(diskBytes, plan.getFreeCatchUpBytes() - unmeasuredBytes);
     }
 
-    /** Returns false if a member that is behind must not add history, as it may never reach the next compaction. */
-    public boolean canEnlargeHistory() {
+    /** Returns false if a member that is behind must not add history, as it may never reach the next compaction. The last message that it lacks may add a little more, since a view change may need it. */
+    public boolean canEnlargeHistory(boolean isLastMessage) {
         MemoryPlan current = plan;
+        long marginBytes = isLastMessage ? current.getExhaustionMarginBytes() : 0;
         return receivedBytes.get()
-                < current.getFreeCatchUpBytes() - current.usage().historyBytes();
+                < marginBytes + current.getFreeCatchUpBytes() - current.usage().historyBytes();
     }
 
     /** Returns true if replicas may be refusing entries only because checkpoints are not decoded yet. */
@@ -194,7 +195,11 @@ public final class MemoryLedger {
 
     /** The same for a checkpoint that replaces a replica's state, which may use the reserve but must leave {@code keptBytes} free. */
     public synchronized boolean tryReserveCheckpoint(long groupId, long bytes, long keptBytes, long nowNanos) {
-        return tryReserve(groupId, bytes, plan.getFreeStateBytes() - keptBytes, nowNanos);
+        ReplicaAccount account = accounts.get(groupId);
+        long otherBytes = Math.max(0, unmeasuredBytes - (account == null ? 0 : account.unmeasuredBytes));
+        long historyBytes = plan.usage().historyBytes();
+        long freeBytes = Math.min(plan.getFreeStateBytes(), plan.getFreeCatchUpBytes() - historyBytes);
+        return tryReserve(groupId, bytes, freeBytes - keptBytes - otherBytes, nowNanos);
     }
 
     public synchronized void releaseReservation(long groupId) {

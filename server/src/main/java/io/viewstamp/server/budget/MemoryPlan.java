@@ -87,6 +87,10 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
         return getPercent(MAX_STORED_STATE_PERCENT + RESERVE_PERCENT + CATCH_UP_PERCENT) - usage.stateBytes();
     }
 
+    long getExhaustionMarginBytes() {
+        return getPercent(EXHAUSTION_PERCENT);
+    }
+
     private long getReclaimableLimitBytes() {
         return Math.max(
                 getThrottleBytes() - getPercent(TARGET_SPARE_PERCENT) - usage.stateBytes(),

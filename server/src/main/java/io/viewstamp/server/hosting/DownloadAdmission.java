@@ -16,6 +16,10 @@ final class DownloadAdmission {
     private final MemoryLedger ledger;
     private final LongSupplier nanoClock;
 
+    private boolean isLastOfferRefused;
+    private long lastOfferNanos;
+    private long refusingSinceNanos;
+
     // Of the last file that did not fit.
     private double heapToFileRatio = 1;
     private long rejectionNanos;
@@ -28,6 +32,27 @@ final class DownloadAdmission {
         this.groupId = groupId;
         this.ledger = ledger;
         this.nanoClock = nanoClock;
+    }
+
+    /** Returns false if the offered file does not fit on the disk, or is known not to fit into the memory. */
+    synchronized boolean tryAcceptOffer(long fileBytes) {
+        boolean fits = ledger.canStoreFile(fileBytes) && tryReserve(fileBytes);
+        long nowNanos = nanoClock.getAsLong();
+        if (!isRefusingOffers(nowNanos)) {
+            refusingSinceNanos = nowNanos;
+        }
+        isLastOfferRefused = !fits;
+        lastOfferNanos = nowNanos;
+        return fits;
+    }
+
+    private boolean isRefusingOffers(long nowNanos) {
+        return isLastOfferRefused && nowNanos - lastOfferNanos < EntryFilter.RESEND_TIMEOUT_NANOS;
+    }
+
+    /** As {@link EntryFilter#isStuck}, for a replica that needs a checkpoint. */
+    synchronized boolean isStuck(long nowNanos) {
+        return isRefusingOffers(nowNanos) && lastOfferNanos - refusingSinceNanos >= EntryFilter.STUCK_TIMEOUT_NANOS;
     }
 
     /** Returns false if a checkpoint with {@code fileBytes} is known not to fit. A repeated call renews the reservation. */

@@ -22,12 +22,19 @@ final class EntryFilter {
     /** The same while the node frees memory by itself. The compactions behind the entry must not wait forever. */
     private static final long FREEING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final long STUCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final long STUCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A refused entry that is not sent again within this time may have been discarded by a view change. */
-    private static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    static final long RESEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long NOT_REFUSING = -1;
+
+    /** How many committed entries the replica lacks. */
+    private enum Lag {
+        NONE,
+        ONE_MESSAGE,
+        MORE
+    }
 
     private final MemoryLedger ledger;
     private final Supplier<ToLongFunction<byte[]>> estimatorFactory;
@@ -39,7 +46,7 @@ final class EntryFilter {
     /** The cost of the first entry of the last message, if none of that message was accepted. */
     private long refusedBytes = NOT_REFUSING;
 
-    private boolean isRefusedEntryCommitted;
+    private Lag refusedLag = Lag.NONE;
     private long refusingSinceNanos;
     private long lackingRoomNanos;
 
@@ -69,7 +76,7 @@ final class EntryFilter {
     }
 
     private boolean lacksRoomForRefusedEntry() {
-        return refusedBytes != NOT_REFUSING && !hasRoom(refusedBytes, false, isRefusedEntryCommitted);
+        return refusedBytes != NOT_REFUSING && !hasRoom(refusedBytes, false, refusedLag);
     }
 
     /** The replica has skipped the refused entries. */
@@ -93,14 +100,14 @@ final class EntryFilter {
         return switch (message) {
             case Message.Prepare prepare
             when !prepare.entries().isEmpty() -> {
-                List<byte[]> entries =
-                        acceptEntries(prepare.entries(), prepare.commitNumber() < prepare.firstOpNumber(), nowNanos);
+                List<byte[]> entries = acceptEntries(
+                        prepare.entries(), prepare.commitNumber() + 1 - prepare.firstOpNumber(), nowNanos);
                 yield new Message.Prepare(prepare.firstOpNumber(), entries, prepare.commitNumber());
             }
             case Message.NewState reply
             when !reply.entries().isEmpty() -> {
                 List<byte[]> entries =
-                        acceptEntries(reply.entries(), reply.commitNumber() < reply.firstOpNumber(), nowNanos);
+                        acceptEntries(reply.entries(), reply.commitNumber() + 1 - reply.firstOpNumber(), nowNanos);
                 yield entries.isEmpty()
                         ? null
                         : new Message.NewState(
@@ -114,10 +121,11 @@ final class EntryFilter {
         };
     }
 
-    /** Returns the longest prefix of {@code entries} that fits. */
-    private List<byte[]> acceptEntries(List<byte[]> entries, boolean isUncommitted, long nowNanos) {
+    /** Returns the longest prefix of {@code entries} that fits. {@code committedCount} counts from the first of them. */
+    private List<byte[]> acceptEntries(List<byte[]> entries, long committedCount, long nowNanos) {
         ToLongFunction<byte[]> estimator = estimatorFactory.get();
-        boolean isNeeded = isUncommitted && isNeededForQuorum(nowNanos);
+        Lag lag = committedCount <= 0 ? Lag.NONE : committedCount <= entries.size() ? Lag.ONE_MESSAGE : Lag.MORE;
+        boolean isNeeded = committedCount <= 0 && isNeededForQuorum(nowNanos);
         long messageBytes = entries.stream().mapToLong(entry -> entry.length).sum();
         long acceptedBytes = 0;
         for (int index = 0; index < entries.size(); index++) {
@@ -127,14 +135,12 @@ final class EntryFilter {
                             || ledger.canReceiveEntries(bytes))) {
                 admittedStateBytes = stateBytes;
             } else if (!hasRoom(
-                    bytes,
-                    Math.max(messageBytes, acceptedBytes + bytes) <= GroupCapacity.MAX_SMALL_WRITE_BYTES,
-                    !isUncommitted)) {
+                    bytes, Math.max(messageBytes, acceptedBytes + bytes) <= GroupCapacity.MAX_SMALL_WRITE_BYTES, lag)) {
                 if (index == 0) {
                     refusingSinceNanos = refusedBytes == NOT_REFUSING ? nowNanos : refusingSinceNanos;
                     refusedBytes = bytes;
                     lackingRoomNanos = nowNanos;
-                    isRefusedEntryCommitted = !isUncommitted;
+                    refusedLag = lag;
                 }
                 return entries.subList(0, index);
             }
@@ -155,11 +161,12 @@ final class EntryFilter {
     }
 
     /** A small message may carry a compaction, or the short suffix that a view change needs. */
-    private boolean hasRoom(long entryBytes, boolean isSmallMessage, boolean isCommitted) {
+    private boolean hasRoom(long entryBytes, boolean isSmallMessage, Lag lag) {
         boolean isOrdinary = entryBytes <= GroupCapacity.MAX_ORDINARY_WRITE_BYTES;
         long addedBytes = isOrdinary ? 0 : entryBytes;
         return (isSmallMessage
-                        || (ledger.canReceiveEntries(addedBytes) && (!isCommitted || ledger.canEnlargeHistory())))
+                        || (ledger.canReceiveEntries(addedBytes)
+                                && (lag == Lag.NONE || ledger.canEnlargeHistory(lag == Lag.ONE_MESSAGE))))
                 && (ledger.canEnlargeState(addedBytes + (wasLoading ? unexecutedBytes : 0))
                         || (isOrdinary && stateBytes + unexecutedBytes <= admittedStateBytes + TOLERATED_GROWTH_BYTES));
     }

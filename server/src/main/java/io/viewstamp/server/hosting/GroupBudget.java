@@ -6,6 +6,7 @@ import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.ReplicaAccount;
 import io.viewstamp.server.budget.ReplicaUsage;
 import io.viewstamp.statemachine.GroupService;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -25,6 +26,8 @@ final class GroupBudget {
     /** Of a checkpoint with the smallest keys. */
     private static final int MAX_HEAP_TO_FILE_RATIO = 3;
 
+    private static final int MAX_SAMPLED_ENTRY_COUNT = 4096;
+
     private final long groupId;
     private final HostedGroup group;
     private final MemoryLedger ledger;
@@ -40,6 +43,14 @@ final class GroupBudget {
     private long peakSinceSnapshotBytes;
 
     private long obsoleteBytes;
+
+    /** The state and history when they were last loaded. An unloaded state needs them again if its download fails. */
+    private long loadedBytes;
+
+    /** True from a restart until the stored state is loaded or replaced. */
+    private boolean isUnmeasured;
+
+    private long storedLogCostBytes;
     private long pinnedWindowBytes = Long.MAX_VALUE;
 
     GroupBudget(long groupId, HostedGroup group, MemoryLedger ledger) {
@@ -73,6 +84,17 @@ final class GroupBudget {
         streamBytes = (long) streamCount * STREAM_BYTES + 2 * requestBytes;
     }
 
+    /** Estimates, from a sample, what the replay of the stored {@code entries} may add to the state. */
+    void onRestart(List<byte[]> entries) {
+        ToLongFunction<byte[]> estimator = createCostEstimator();
+        int stride = Math.ceilDiv(entries.size(), MAX_SAMPLED_ENTRY_COUNT);
+        storedLogCostBytes = 0;
+        for (int index = 0; index < entries.size(); index += stride) {
+            storedLogCostBytes += stride * estimator.applyAsLong(entries.get(index));
+        }
+        isUnmeasured = true;
+    }
+
     void onCommandExecuted(byte[] command) {
         executedBytes += command.length + ENTRY_OVERHEAD_BYTES;
     }
@@ -95,7 +117,7 @@ final class GroupBudget {
                 + entryFilter.getUnexecutedBytes();
 
         // No compaction reaches a stuck replica, and its history must not keep the window of the other groups closed.
-        boolean isStuck = entryFilter.isStuck(group.getNanoTime());
+        boolean isStuck = entryFilter.isStuck(group.getNanoTime()) || downloads.isStuck(group.getNanoTime());
         ReplicaUsage usage = new ReplicaUsage(
                 stateBytes + streamBytes + (isStuck ? historyBytes : 0),
                 isStuck ? 0 : historyBytes,
@@ -105,11 +127,12 @@ final class GroupBudget {
                 usage,
                 primary,
                 Math.max(executedBytes, usage.getSnapshotBytes() - getUsage().getSnapshotBytes()));
-        boolean isMeasured = service != null
-                || (loader != null && loader.isPostponed())
-                || downloads.getHeapBytes(group.getLog().getCheckpointOpNumber()) > 0;
-        account.setUnmeasuredBytes(
-                isMeasured ? 0 : Math.max(0, MAX_HEAP_TO_FILE_RATIO * checkpoints.getCheckpointBytes() - stateBytes));
+        if (loader == null) {
+            loadedBytes = stateBytes + historyBytes;
+            isUnmeasured = false;
+        }
+        long maxStoredBytes = MAX_HEAP_TO_FILE_RATIO * checkpoints.getCheckpointBytes() + storedLogCostBytes;
+        account.setUnmeasuredBytes(isUnmeasured ? Math.max(0, maxStoredBytes - stateBytes) : 0);
         account.setRefusesEntries(isStuck);
         executedBytes = 0;
 
@@ -117,9 +140,10 @@ final class GroupBudget {
     }
 
     private long estimateUnloadedState(GroupCheckpoints checkpoints, @Nullable StateLoader loader) {
-        return Math.max(
-                Math.max(checkpoints.getCheckpointBytes(), loader == null ? 0 : loader.getDecodedBytes()),
-                downloads.getHeapBytes(group.getLog().getCheckpointOpNumber()));
+        long decodedBytes = loader == null ? 0 : loader.getDecodedBytes();
+        long downloadedBytes = downloads.getHeapBytes(group.getLog().getCheckpointOpNumber());
+        long measuredBytes = Math.max(loadedBytes, Math.max(decodedBytes, downloadedBytes));
+        return Math.max(checkpoints.getCheckpointBytes(), measuredBytes);
     }
 
     private long computePinnedWindowBytes(Replica replica, HostedState state) {
@@ -152,6 +176,8 @@ final class GroupBudget {
     /** A checkpoint of another member, or the initial state, has replaced the state. */
     void onStateReplaced() {
         peakBytes = 0;
+        loadedBytes = 0;
+        isUnmeasured = false;
         entryFilter.onStateReplaced();
     }
 
@@ -177,7 +203,7 @@ final class GroupBudget {
         long nowNanos = group.getNanoTime();
         transfers.onMessage(sender, message, group.getLog().getCheckpointOpNumber(), nowNanos);
         if (message instanceof Message.CheckpointOffer offer) {
-            return ledger.canStoreFile(offer.sizeBytes()) && downloads.tryReserve(offer.sizeBytes()) ? message : null;
+            return downloads.tryAcceptOffer(offer.sizeBytes()) ? message : null;
         }
         // The replica appends nothing of a Prepare that leaves a gap, or that it has already.
         if (message instanceof Message.Prepare prepare) {

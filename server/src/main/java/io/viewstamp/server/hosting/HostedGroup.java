@@ -139,6 +139,7 @@ final class HostedGroup implements ReplicaHost {
     void restart(StoredReplica stored) {
         log.setStoredState(stored);
         state.deferLoading(stored.checkpointOpNumber(), false);
+        budget.onRestart(stored.entries());
         launchReplica(host -> ViewstampedReplica.restart(host, stored));
     }
 

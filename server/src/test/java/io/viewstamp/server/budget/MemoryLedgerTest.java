@@ -59,6 +59,7 @@ class MemoryLedgerTest {
         assertThat(reportUsage(140, 0, 0).getWindowBytes()).isBetween(1L, windowBytes / 10);
         assertThat(ledger.canEnlargeState(0) || ledger.canReceiveEntries(0)).isFalse();
         assertThat(ledger.isWaitingForLoads()).isTrue();
+        assertThat(ledger.tryReserveCheckpoint(2, 10 * MEBIBYTE, 0, 0)).isFalse();
     }
 
     @Test

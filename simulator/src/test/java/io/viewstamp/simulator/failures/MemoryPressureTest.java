@@ -202,6 +202,11 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertStateStaysWithinHeap(backup);
         assertThat(cluster.getNode(backup).countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED))
                 .isBetween(1, 2);
+
+        // Less than half of the keys, so the primary needs no checkpoint for itself.
+        client.await(client.namespace.deleteAsync(KeyRange.between("k1", "k45")));
+        cluster.runForMillis(60_000);
+        cluster.waitUntil("the backup has caught up", this::haveEqualCommitNumbers);
     }
 
     @Test
@@ -230,6 +235,40 @@ class MemoryPressureTest extends ScriptedFailureTest {
         cluster.runForMillis(300_000);
 
         assertThatCode(() -> client.put("new", VALUE)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("A nearly full node refuses a transaction that replaces over 8 MiB, although it enlarges no key")
+    void fullNodeAcceptsALargeTransactionThatEnlargesNoKey() {
+        startCluster(createLimits(20 << 20));
+        IntStream.range(0, 10).forEach(index -> client.put("key" + index, VALUE.repeat(50)));
+        Transaction txn = Transaction.of(IntStream.range(0, 10)
+                .mapToObj(index -> Operation.put("key" + index, ""))
+                .toArray(Operation[]::new));
+
+        assertThatCode(() -> client.await(client.namespace.commitAsync(txn))).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("On a full node under writes, a list that pauses for seconds between pages ends as compacted")
+    void slowPagedListOfAFullNodeCompletesUnderOverwrites() {
+        startCluster(LIMITS);
+        putValues("key", 235);
+        RawNamespace raw = client.namespace.getRaw();
+        RangeRequest.Builder range = RangeRequest.newBuilder()
+                .setKey(ByteString.copyFromUtf8("k"))
+                .setRangeEnd(ByteString.copyFromUtf8("l"))
+                .setLimit(1);
+        RangeResponse page = client.await(
+                        raw.call(Request.newBuilder().setRange(range).build()))
+                .getRange();
+        client.startCalls(100, 100, _ -> client.namespace.putAsync("key0", VALUE));
+        range.setRevision(page.getRevision())
+                .setKey(page.getKeyValues(0).getKey().concat(ByteString.copyFrom(new byte[1])));
+
+        assertThatCode(() -> client.await(
+                        raw.call(Request.newBuilder().setRange(range).build())))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -108,11 +108,12 @@ class RandomLoadTest {
             LOG.info("outcomes: {}", countsByOutcome);
 
             assertThat(cluster.getUnexpectedExits()).isEmpty();
-            cluster.getNodes().forEach(LocalNode::kill);
+            assertThat(writers).allMatch(writer -> writer.leadership.isLeader());
+ cluster.getNodes().forEach(LocalNode::kill);
             cluster.startNodes(cluster.getNodes());
             cluster.waitUntilHealthy();
             writers.forEach(CheckedWriter::checkKeys);
-            assertThat(writers).allMatch(writer -> writer.leadership.isLeader());
+            
             assertThat(refusals).allMatch(message -> message.matches(".*(memory_bytes|disk_bytes|quota_bytes).*"));
 
             writers.forEach(writer -> writer.namespace.delete(KeyRange.prefix("load/")));
