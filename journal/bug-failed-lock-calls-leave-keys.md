@@ -11,6 +11,10 @@ The proof was the existence of one predecessor, which had often just withdrawn t
 **Fix.** The transaction compares the create revisions of the whole queue. A withdrawal that fails during an outage is
 repeated under the same condition.
 
-**Tests.** `EtcdFaultTest.repeatedLockCallsThatEndTogetherLeaveNoKeys`.
+**Failed attempt.** A second tester showed that this alone let a cancelled Lock, which a paused node ran late, rewrite and
+withdraw the key of its own repetition. A call now rewrites only a version that existed while its client still waited.
 
-**Cost.** A withdrawal scans the queue until it finds an older key.
+**Tests.** `EtcdFaultTest.repeatedLockCallsThatEndTogetherLeaveNoKeys` and `lockThatArrivesAfterItsCancellationLeavesItsRepetitionWaiting`.
+
+**Cost.** A withdrawal scans the queue until it finds an older key. A repeated call takes two log entries and a
+round trip to its client.

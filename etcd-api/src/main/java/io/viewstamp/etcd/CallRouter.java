@@ -56,7 +56,8 @@ final class CallRouter extends HandlerRegistry {
                         (view, range) -> new RangeCall(view, range, call::reserveResponse).readRange()));
         addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
         addRelease(EtcdMethods.DELETE_RANGE, ReleaseCall::deleteRange);
-        addUnary(EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, KeyCalls::executeTxn);
+        addRelease(
+                EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, ReleaseCall::executeTxn);
         addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
         addMethod(
                 ChunkMarshaller.allowChunks(EtcdMethods.WATCH),
@@ -151,14 +152,21 @@ final class CallRouter extends HandlerRegistry {
 
     private <Q, R> void addRelease(
             MethodDescriptor<Q, R> method, BiFunction<ReleaseCall, Q, CompletableFuture<R>> function) {
+        addRelease(method, _ -> Access.WRITE, function);
+    }
+
+    private <Q, R> void addRelease(
+            MethodDescriptor<Q, R> method,
+            Function<Q, Access> classifier,
+            BiFunction<ReleaseCall, Q, CompletableFuture<R>> function) {
         addMethod(
                 method,
                 Priority.SHORT_CALL,
-                _ -> Access.WRITE,
+                classifier,
                 (call, keyspace, _) -> new UnaryHandler<>(
                         call,
                         keyspace,
-                        _ -> Access.WRITE,
+                        classifier,
                         (view, request) -> function.apply(new ReleaseCall(view, call), request)));
     }
 

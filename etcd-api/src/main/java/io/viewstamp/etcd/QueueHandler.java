@@ -57,23 +57,42 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                     granted -> joinQueue(queueName, granted.getId(), value));
             return;
         }
-        // A repeated call keeps its position, but rewrites the key, so that the failed call cannot withdraw it.
-        ByteString key = QueueCalls.getCandidateKey(name, lease);
+        writeCandidate(
+                PutRequest.newBuilder()
+                        .setKey(QueueCalls.getCandidateKey(name, lease))
+                        .setValue(value)
+                        .setSessionId(lease),
+                0);
+    }
+
+    /**
+     * A repeated call keeps its position, but rewrites the key, so that the failed call cannot withdraw it. Only a version that
+     * existed while this call was open is rewritten, or a delayed call would withdraw the key of its own repetition.
+     */
+    private void writeCandidate(PutRequest.Builder put, long expectedModRevision) {
         TxnRequest.Builder txn = TxnRequest.newBuilder()
-                .addSuccess(TxnOperation.newBuilder()
-                        .setPut(PutRequest.newBuilder()
-                                .setKey(key)
-                                .setValue(value)
-                                .setSessionId(lease)))
-                .addSuccess(selectKey(key));
+                .addCompares(Compare.newBuilder().setKey(put.getKey()).setModRevision(expectedModRevision))
+                .addSuccess(TxnOperation.newBuilder().setPut(put))
+                .addSuccess(selectKey(put.getKey()))
+                .addFailure(selectKey(put.getKey()));
         CompletableFuture<CommandResult> write =
                 keyspace.execute(Command.newBuilder().setTxn(txn));
         call.retainRequestUntil(write);
         Futures.onCompletion(
                 write,
                 result -> {
-                    candidate = result.getTxn().getResults(1).getRange().getKeyValues(0);
-
+                    List<KeyValue> stored = result.getTxn()
+                            .getResultsList()
+                            .getLast()
+                            .getRange()
+                            .getKeyValuesList();
+                    if (!result.getTxn().getSucceeded()) {
+                        long modRevision =
+                                stored.isEmpty() ? 0 : stored.getFirst().getModRevision();
+                        continueWith(call.confirmNotCancelled(), _ -> writeCandidate(put, modRevision));
+                        return;
+                    }
+                    candidate = stored.getFirst();
                     if (isEnded()) {
                         withdrawCandidate(false);
                     } else {

@@ -10,12 +10,15 @@ import io.viewstamp.protocol.DeleteRangeResponse;
 import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -29,6 +32,9 @@ final class ReleaseCall {
     private static final int MIN_LEASE_DIGIT_COUNT = 8;
 
     private static final int MAX_LEASE_DIGIT_COUNT = 16;
+
+    /** Leaves room for the enclosing comparisons within the limit of a transaction. */
+    private static final int MAX_GUARDED_OPERATION_COUNT = 64;
 
     private final Keyspace keyspace;
     private final EtcdCall<?> call;
@@ -64,9 +70,56 @@ final class ReleaseCall {
 
     /** The mutex of etcd's Go client unlocks by deleting its key. */
     CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Etcd.DeleteRangeRequest request) {
-        return request.getRangeEnd().isEmpty() && mayEndWithLease(request.getKey())
+        return mayDeleteCandidate(request)
                 ? deleteCandidate(request, _ -> true)
                 : KeyCalls.deleteRange(keyspace, request);
+    }
+
+    /** The election of etcd's Go client resigns with a transaction. */
+    CompletableFuture<Etcd.TxnResponse> executeTxn(Etcd.TxnRequest request) {
+        List<ByteString> keys = listDeletedCandidates(request);
+        if (keys.isEmpty()) {
+            return KeyCalls.executeTxn(keyspace, request);
+        }
+        TxnRequest.Builder guarded =
+                TxnRequest.newBuilder().addSuccess(TxnOperation.newBuilder().setTxn(NativeRequests.toTxn(request)));
+        TxnRequest.Builder reads = TxnRequest.newBuilder();
+        keys.forEach(
+                key -> reads.addSuccessBuilder().getRangeBuilder().setKey(key).setKeysOnly(true));
+        return keyspace.read(Request.newBuilder().setReadTxn(reads))
+                .thenCompose(response -> {
+                    for (int index = 0; index < keys.size(); index++) {
+                        guarded.addCompares(requireSameAcquisition(
+                                keys.get(index),
+                                response.getReadTxn().getResults(index).getRange()));
+                    }
+                    return executeIfAwaited(Command.newBuilder().setTxn(guarded));
+                })
+                .thenApply(CommandResult::getTxn)
+                .thenCompose(result -> result.getSucceeded()
+                        ? CompletableFuture.completedFuture(EtcdResponses.toTxn(
+                                result.getResults(0).getTxn(), keyspace.createHeader(result.getRevision())))
+                        : executeTxn(request));
+    }
+
+    /** Returns nothing for a nested or large transaction, which could not be enclosed in another. */
+    private static List<ByteString> listDeletedCandidates(Etcd.TxnRequest request) {
+        List<ByteString> keys = new ArrayList<>(0);
+        for (List<Etcd.RequestOp> branch : List.of(request.getSuccessList(), request.getFailureList())) {
+            for (Etcd.RequestOp operation : branch) {
+                if (operation.hasTxn()) {
+                    return List.of();
+                }
+                if (mayDeleteCandidate(operation.getDeleteRange())) {
+                    keys.add(operation.getDeleteRange().getKey());
+                }
+            }
+        }
+        return request.getSuccessCount() + request.getFailureCount() <= MAX_GUARDED_OPERATION_COUNT ? keys : List.of();
+    }
+
+    private static boolean mayDeleteCandidate(Etcd.DeleteRangeRequest request) {
+        return request.getRangeEnd().isEmpty() && mayEndWithLease(request.getKey());
     }
 
     private static boolean mayEndWithLease(ByteString key) {
@@ -100,15 +153,8 @@ final class ReleaseCall {
                     if (range.getKeyValuesCount() == 0 || !isAddressed.test(range.getKeyValues(0))) {
                         return createResponse(DeleteRangeResponse.getDefaultInstance(), range.getRevision());
                     }
-                    KeyValue candidate = range.getKeyValues(0);
-                    Compare.Builder isUnchanged = Compare.newBuilder().setKey(request.getKey());
-                    // A key without a lease is not a lock, and frequent writes to it must not keep it from being
-                    // deleted.
                     TxnRequest.Builder txn = TxnRequest.newBuilder()
-                            .addCompares(
-                                    candidate.getSessionId() == 0
-                                            ? isUnchanged.setCreateRevision(candidate.getCreateRevision())
-                                            : isUnchanged.setModRevision(candidate.getModRevision()))
+                            .addCompares(requireSameAcquisition(request.getKey(), range))
                             .addSuccess(TxnOperation.newBuilder().setDeleteRange(deletion));
                     return executeIfAwaited(Command.newBuilder().setTxn(txn))
                             .thenApply(CommandResult::getTxn)
@@ -116,6 +162,15 @@ final class ReleaseCall {
                                     ? createResponse(result.getResults(0).getDeleteRange(), result.getRevision())
                                     : deleteCandidate(request, isAddressed));
                 });
+    }
+
+    private static Compare.Builder requireSameAcquisition(ByteString key, RangeResponse read) {
+        KeyValue candidate = read.getKeyValuesCount() == 0 ? KeyValue.getDefaultInstance() : read.getKeyValues(0);
+        Compare.Builder compare = Compare.newBuilder().setKey(key);
+        // A key without a lease is not a lock, and frequent writes to it must not keep it from being deleted.
+        return candidate.getSessionId() == 0
+                ? compare.setCreateRevision(candidate.getCreateRevision())
+                : compare.setModRevision(candidate.getModRevision());
     }
 
     private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command) {

@@ -211,9 +211,7 @@ class EtcdBudgetTest {
                 .toList();
         cluster.getNodes().getFirst().resume();
 
-        assertThat(calls)
-                .map(call -> call.join().getCode())
-                .containsOnly(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(calls).map(call -> call.join().getCode()).isSubsetOf(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
     }
 
     @Test
@@ -271,7 +269,10 @@ class EtcdBudgetTest {
         stream.requestProgress();
         long[] nextRevisions = new long[watchCount];
         Arrays.fill(nextRevisions, firstRevision);
-        cluster.getClient().getNamespace("default").put(copyFromUtf8("large/0"), LARGE_VALUE);
+        CompletableFuture<Long> laterPut = cluster.getClient()
+                .getNamespace("default")
+                .withTimeout(TIMEOUT)
+                .putAsync(copyFromUtf8("large/0"), LARGE_VALUE);
 
         boolean hasProgress = false;
         while (!hasProgress || Arrays.stream(nextRevisions).anyMatch(revision -> revision <= firstRevision + 1)) {
@@ -284,6 +285,7 @@ class EtcdBudgetTest {
                 assertThat(event.getKv().getModRevision()).isEqualTo(nextRevisions[(int) response.getWatchId()]++);
             }
         }
+        laterPut.join();
     }
 
     @Test

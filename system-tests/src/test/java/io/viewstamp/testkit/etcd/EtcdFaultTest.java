@@ -52,6 +52,7 @@ class EtcdFaultTest {
                 .setProxied(true)
                 .setEventLoopCount(1)
                 .addJvmOptions("-XX:TieredStopAtLevel=1"));
+        cluster.getAdmin().setBalancerPaused(true);
         nativeClient = cluster.newProxiedClientBuilder("majority")
                 .timeout(EtcdClient.TIMEOUT)
                 .build();
@@ -104,12 +105,13 @@ class EtcdFaultTest {
         List<LocalNode> backups = listBackups("default");
         try (RunningProgram node =
                         new RunningProgram(List.of("node", "src/test/resources/etcd/node-single-put.js", endpoint));
-                RunningProgram etcdctl = new RunningProgram(
-                        List.of("etcdctl", "--endpoints=" + endpoint, "--command-timeout=60s", "put", "go"))) {
+                RunningProgram etcdctl = new RunningProgram(List.of(
+                        "etcdctl", "--endpoints=" + endpoint, "--command-timeout=60s", "txn", "--interactive"))) {
             node.waitForOutput("ready");
+            etcdctl.waitForOutput("compares:");
             backups.forEach(LocalNode::pause);
             node.sendInput("");
-            etcdctl.sendInput("value");
+            etcdctl.sendInput("\nput go value\n\n\n");
 
             for (RunningProgram program : List.of(node, etcdctl)) {
                 program.waitForExit();
@@ -291,7 +293,7 @@ class EtcdFaultTest {
                 .build();
         ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
         Etcd.LeaderKey leader = client.call(EtcdMethods.CAMPAIGN, campaign).getLeader();
-        try (EtcdClient other = new EtcdClient(cluster.findPrimary(namespace).getEtcdAddress(), namespace)) {
+        try (EtcdClient other = connectToOtherNode()) {
             backup.pause();
             Duration timeout = Duration.ofSeconds(1);
             assertThat(List.of(
@@ -311,6 +313,14 @@ class EtcdFaultTest {
                                             .setLeader(leader)
                                             .build(),
                                     timeout),
+                            client.callAsync(
+                                    EtcdMethods.TXN,
+                                    Etcd.TxnRequest.newBuilder()
+                                            .addSuccess(Etcd.RequestOp.newBuilder()
+                                                    .setDeleteRange(Etcd.DeleteRangeRequest.newBuilder()
+                                                            .setKey(leader.getKey())))
+                                            .build(),
+                                    timeout),
                             client.callAsync(EtcdMethods.LEASE_REVOKE, lease, timeout)))
                     .allSatisfy(call -> assertThatThrownBy(call::join).hasMessageContaining("DEADLINE_EXCEEDED"));
             other.call(EtcdMethods.LEASE_REVOKE, lease);
@@ -325,12 +335,7 @@ class EtcdFaultTest {
         }
 
         backup.resume();
-        // These have the same steps as the cancelled calls, and follow them.
-        for (int index = 0; index < 5; index++) {
-            client.call(
-                    EtcdMethods.LEASE_REVOKE,
-                    Etcd.LeaseId.newBuilder().setId(client.grantLease(600)).build());
-        }
+        waitForDelayedCalls();
 
         assertThat(keys.get(key)).isPresent();
         assertThat(keys.get(leader.getKey())).isPresent();
@@ -344,7 +349,7 @@ class EtcdFaultTest {
         Etcd.UnlockRequest unlock = Etcd.UnlockRequest.newBuilder()
                 .setKey(client.call(EtcdMethods.LOCK, lock).getKey())
                 .build();
-        try (EtcdClient other = new EtcdClient(cluster.findPrimary(namespace).getEtcdAddress(), namespace)) {
+        try (EtcdClient other = connectToOtherNode()) {
             backup.pause();
             CompletableFuture<Etcd.HeaderResponse> abandoned = client.callAsync(EtcdMethods.UNLOCK, unlock);
             other.call(EtcdMethods.UNLOCK, unlock);
@@ -367,6 +372,68 @@ class EtcdFaultTest {
             }
             assertThat(node.getOutput()).endsWith("version=1");
         }
+    }
+
+    @Test
+    void transactionThatDeletesALockKeyKeepsItsComparisonAndResults() {
+        ByteString key = client.call(EtcdMethods.LOCK, createLockRequest()).getKey();
+        for (int version : List.of(2, 1)) {
+            Etcd.TxnResponse response = client.call(
+                    EtcdMethods.TXN,
+                    Etcd.TxnRequest.newBuilder()
+                            .addCompare(Etcd.Compare.newBuilder().setKey(key).setVersion(version))
+                            .addSuccess(Etcd.RequestOp.newBuilder()
+                                    .setDeleteRange(
+                                            Etcd.DeleteRangeRequest.newBuilder().setKey(key)))
+                            .addFailure(Etcd.RequestOp.newBuilder()
+                                    .setRange(Etcd.RangeRequest.newBuilder().setKey(key)))
+                            .build());
+            assertThat(response.getSucceeded())
+                    .isEqualTo(version == 1)
+                    .isEqualTo(keys.get(key).isEmpty());
+            assertThat(
+                            version == 1
+                                    ? response.getResponses(0).getDeleteRange().getDeleted()
+                                    : response.getResponses(0).getRange().getCount())
+                    .isOne();
+            assertThat(response.getHeader().getRevision())
+                    .isEqualTo(keys.getInfo().getRevision());
+        }
+    }
+
+    @Test
+    void lockThatArrivesAfterItsCancellationLeavesItsRepetitionWaiting() {
+        ByteString heldKey = client.call(EtcdMethods.LOCK, createLockRequest()).getKey();
+        Etcd.LockRequest request = createLockRequest();
+        try (EtcdClient other = connectToOtherNode()) {
+            backup.pause();
+            assertThatThrownBy(client.callAsync(EtcdMethods.LOCK, request, Duration.ofSeconds(1))::join)
+                    .hasMessageContaining("DEADLINE_EXCEEDED");
+            CompletableFuture<Etcd.LockResponse> repetition = other.callAsync(EtcdMethods.LOCK, request);
+            Polling.waitUntil(
+                    "the waiter's key",
+                    EtcdClient.TIMEOUT,
+                    () -> keys.list("lock/").entries().size() == 2);
+            backup.resume();
+            waitForDelayedCalls();
+
+            keys.delete(heldKey);
+            assertThat(repetition).succeedsWithin(EtcdClient.TIMEOUT);
+        }
+    }
+
+    /** These calls have the same steps as the delayed ones, and follow them. */
+    private void waitForDelayedCalls() {
+        for (int index = 0; index < 5; index++) {
+            client.call(
+                    EtcdMethods.LEASE_REVOKE,
+                    Etcd.LeaseId.newBuilder().setId(client.grantLease(600)).build());
+        }
+    }
+
+    private EtcdClient connectToOtherNode() {
+        LocalNode other = cluster.getNodes().get(cluster.getNodes().indexOf(backup) == 0 ? 1 : 0);
+        return new EtcdClient(other.getEtcdAddress(), namespace);
     }
 
     private Etcd.LockRequest createLockRequest() {
