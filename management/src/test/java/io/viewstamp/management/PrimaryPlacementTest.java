@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.management.OracleProtocol.Group;
 import io.viewstamp.management.OracleProtocol.Transfer;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -149,6 +150,12 @@ class PrimaryPlacementTest {
         assertThat(maxRate).isLessThan(maxRateRatio * lowerBound);
         assertThat(cluster.protocol.transfers).hasSize(transferCount);
         assertThat(cluster.getSpread(Member::primaryCount)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    @ExpectedFailure("on three nodes the busiest can keep 1.27 times the mean request rate")
+    void threeNodesReachTheTargetRatio() {
+        noisyZipfLoadIsBalancedWithoutOscillation(1, 3, 60, 1.25);
     }
 
     @ParameterizedTest

@@ -39,6 +39,7 @@ final class Watches {
     private static final int MAX_UNFLUSHED_EVENT_COUNT = 128 * 1024;
 
     private static final int MAX_MISSED_PROGRESS_ROUNDS = 4;
+    private static final long PROGRESS_ROUND_MILLIS = 1000;
 
     /** A client suspends a watch by cancelling it, but only once it has a backlog. */
     private static final int MIN_BACKLOG_BYTES = 32 * 1024;
@@ -270,17 +271,17 @@ final class Watches {
             pins.addUnownedPin(resumeRevision, options.getPinTimeoutMillis());
         }
         if (laggingRevision != HistoryPins.NO_REVISION) {
-            pinBufferedEvents(laggingRevision);
+            // The last response was up to one round ago.
+            pinBufferedEvents(laggingRevision, options.getPinTimeoutMillis() - PROGRESS_ROUND_MILLIS);
         }
     }
 
     /** On a slow connection, the events before {@code unsentRevision} can stay in buffers for longer than a pin lasts. */
-    private void pinBufferedEvents(long unsentRevision) {
+    private void pinBufferedEvents(long unsentRevision, long timeoutMillis) {
         History history = keys.history;
         int index = history.findSuffix(
                 history.getBytesFrom(history.findRevision(unsentRevision)) + options.maxHistoryBytes());
-        pins.addUnownedPin(
-                index == 0 ? keys.getCompactRevision() : history.getRevision(index - 1), options.getPinTimeoutMillis());
+        pins.addUnownedPin(index == 0 ? keys.getCompactRevision() : history.getRevision(index - 1), timeoutMillis);
     }
 
     /** The watches of one group in a {@link CatchUpStep}, and their events. */
@@ -459,7 +460,7 @@ final class Watches {
             pins.releasePin(this);
             if (isBehind || recentlySentBytes >= MIN_BACKLOG_BYTES) {
                 pins.addPin(new SuspendedWatch(caller, group.parameters), nextRevision);
-                pinBufferedEvents(nextRevision);
+                pinBufferedEvents(nextRevision, options.getPinTimeoutMillis());
             }
             if (group.watches.remove(this) && group.watches.isEmpty()) {
                 removeGroup(group);

@@ -153,7 +153,7 @@ class HistoryRetentionTest {
         caller.responseLimit = 1;
         overwriteKeys(20_000);
         overwriteKeys(0);
-        assertHistoryIsUnpinnedAfter(WATCH_PIN_MILLIS - 20_000);
+        assertHistoryIsUnpinnedAfter(11_000);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.viewstamp.testkit.promises;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
+import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.promises.Event.Outcome;
 import io.viewstamp.testkit.promises.Event.Read;
 import io.viewstamp.testkit.promises.Event.ReadKind;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +26,14 @@ final class PromiseRun {
     private static final Duration READER_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration SURVIVING_TTL = Duration.ofSeconds(10);
+    private static final long PRIMARY_PAUSE_MILLIS = 1500;
     private static final String SURVIVING_KEY = "surviving";
 
     private final RunRecord record;
     private final TestCluster target;
     private final Random random;
     private final Workers workers;
+    private CompletableFuture<Void> primaryResumption = CompletableFuture.completedFuture(null);
 
     private PromiseRun(RunRecord record, TestCluster target, long seed) {
         this.record = record;
@@ -101,7 +105,7 @@ final class PromiseRun {
         for (Promise promise : ShardScenario.PROMISES) {
             workers.startWorker(promise.getId(), stepRandom -> {
                 Duration ttl = stepRandom.nextBoolean() ? ElectionWorkload.TTL : ShardScenario.LONG_TTL;
-                new ShardScenario(record, target.getCluster(), promise, ttl, stepRandom).runScenario();
+                new ShardScenario(record, target.getCluster(), promise, ttl, stepRandom).runScenario(() -> {});
                 Workers.sleepMillis(stepRandom.nextInt(1000));
             });
         }
@@ -189,16 +193,33 @@ final class PromiseRun {
                 Thread::startVirtualThread);
     }
 
-    /** In a short run, faults can interrupt every attempt of a scenario. */
+    /** In a short run, faults can interrupt or miss every attempt of a scenario. Here each operation begins during one. */
     private void completeShardScenarios() {
-        for (Promise promise : ShardScenario.PROMISES) {
-            if (record.getEvents(Event.Observation.class).stream().noneMatch(event -> event.promise() == promise)) {
-                Workers.waitUntil(() -> {
-                    new ShardScenario(record, target.getCluster(), promise, ShardScenario.LONG_TTL, random)
-                            .runScenario();
-                    return true;
-                });
-            }
+        ShardScenario.PROMISES.stream()
+                .map(promise ->
+                        CompletableFuture.runAsync(() -> completeShardScenario(promise), Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
+        primaryResumption.join();
+        target.healCluster();
+    }
+
+    private void completeShardScenario(Promise promise) {
+        boolean isComplete = Workers.waitUntil(() -> {
+            new ShardScenario(record, target.getCluster(), promise, ShardScenario.LONG_TTL, random)
+                    .runScenario(this::ensurePrimaryIsPaused);
+            return true;
+        });
+        record.addObservation(promise, "an operation that began during a fault completed", true, isComplete);
+    }
+
+    private synchronized void ensurePrimaryIsPaused() {
+        if (primaryResumption.isDone()) {
+            LocalNode primary = target.getCluster().findPrimary(TestCluster.WIDE);
+            record.addFault("pause " + primary + " during operations on shard sets");
+            primary.pause();
+            primaryResumption = CompletableFuture.runAsync(
+                    primary::resume, CompletableFuture.delayedExecutor(PRIMARY_PAUSE_MILLIS, TimeUnit.MILLISECONDS));
         }
     }
 

@@ -44,7 +44,8 @@ final class ShardScenario {
     private static final Duration RELEASE_TIMEOUT = Duration.ofMillis(500);
     private static final int SHARD_COUNT = 6;
 
-    private record Member(ShardMembership membership, RecordingShardListener listener) {
+    private record Member(
+            ShardMembership membership, RecordingShardListener listener, Duration ttl, ServiceProbe probe) {
         Map<Integer, Long> getTokens() {
             Map<Integer, Long> tokens = new TreeMap<>();
             for (int shard : membership.getOwnedShards()) {
@@ -82,8 +83,12 @@ final class ShardScenario {
         this.admin = cluster.getClient().getNamespace(TestCluster.WIDE).getShardSetAdmin(shardSet);
     }
 
-    /** Throws a {@link ViewstampException} if a fault prevents the check. */
-    void runScenario() {
+    /**
+     * Throws a {@link ViewstampException} if a fault prevents the check.
+     *
+     * @param beforeOperation runs once the first two workers share the set
+     */
+    void runScenario(Runnable beforeOperation) {
         try {
             cleanups.push(
                     connectClient().getNamespace().observeShardSet(shardSet, owners -> observedOwners = owners)::close);
@@ -100,6 +105,7 @@ final class ShardScenario {
                     Promise.ALL_SHARDS_OWNED,
                     "an even split",
                     () -> first.countShards() == SHARD_COUNT / 2 && second.countShards() == SHARD_COUNT / 2);
+            beforeOperation.run();
             switch (promise) {
                 case SHARD_TAKEOVER -> checkTakeover(first, second);
                 case SHARD_RELEASE_TIMEOUT -> checkReleaseTimeout(first, second);
@@ -233,6 +239,9 @@ final class ShardScenario {
 
     private Member joinSet(String instanceId, Duration sessionTtl, ShardOptions options) {
         RecordingNamespace namespace = connectClient();
+        ServiceProbe probe = new ServiceProbe();
+        probe.startWrites(namespace.getNamespace());
+        cleanups.push(probe::stopWrites);
         Session session = namespace.getNamespace().openSession(sessionTtl);
         Leadership witness = session.campaign("witness-" + session.getId(), "");
         String name = namespace.getClientName();
@@ -240,7 +249,9 @@ final class ShardScenario {
         cleanups.push(listener::unblockReleases);
         members.add(new Member(
                 session.joinShardSet(shardSet, SHARD_COUNT, name, options.withInstanceId(instanceId), listener),
-                listener));
+                listener,
+                sessionTtl,
+                probe));
         return members.getLast();
     }
 
@@ -277,9 +288,22 @@ final class ShardScenario {
             return hasLostSession() || condition.getAsBoolean();
         });
         if (hasLostSession()) {
+            members.stream()
+                    .filter(member -> member.listener().hasLostSession())
+                    .forEach(this::checkLossIsExplained);
             throw ViewstampException.of(FailureCode.UNAVAILABLE, "a worker of " + shardSet + " has lost its grants");
         }
         record.addObservation(checked, description + " in " + shardSet, true, isMet);
+    }
+
+    private void checkLossIsExplained(Member member) {
+        Duration gap = member.probe().getLongestGap();
+        record.addObservation(
+                Promise.SESSIONS_SURVIVE_OUTAGES,
+                "an interruption of " + gap + " explains the loss of a session with ttl=" + member.ttl() + " in "
+                        + shardSet,
+                true,
+                gap.compareTo(member.ttl().dividedBy(4)) >= 0);
     }
 
     private boolean hasLostSession() {

@@ -21,6 +21,7 @@ import io.viewstamp.testkit.scenario.run.ScenarioSize;
 import io.viewstamp.testkit.status.Groups;
 import io.viewstamp.testkit.workload.NamespacePlan;
 import io.viewstamp.testkit.workload.Workload;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -91,10 +92,11 @@ final class RollingUpgrade implements Scenario {
             changeVersion(run, node, true);
         }
         if (earlierLevel < FeatureLevel.CURRENT) {
+            Path earlierDisk = nodes.getLast().getDisk().saveCopy();
             checkDeadNodeHoldsLevels(run, nodes.getLast(), earlierLevel);
             changeVersion(run, nodes.getLast(), true);
             waitForCurrentLevel(run);
-            checkOutdatedNodeExcluded(run, nodes.getLast());
+            checkOutdatedNodeExcluded(run, nodes.getLast(), earlierDisk);
         }
         changeVersion(run, nodes.getLast(), true);
         waitForCurrentLevel(run);
@@ -224,11 +226,12 @@ final class RollingUpgrade implements Scenario {
                 earlierNode + " has returned with another feature_level");
     }
 
-    /** After the levels have risen, {@code outdatedNode} returns with the earlier build and no replicas. */
-    private static void checkOutdatedNodeExcluded(ScenarioRun run, LocalNode outdatedNode) throws InterruptedException {
+    /** After the levels have risen, {@code outdatedNode} returns with the earlier build and a disk of that build. */
+    private static void checkOutdatedNodeExcluded(ScenarioRun run, LocalNode outdatedNode, Path earlierDisk)
+            throws InterruptedException {
         LOG.info("return of {} after the feature level has risen", outdatedNode);
         killUntilReplaced(run, outdatedNode);
-        outdatedNode.getDisk().wipe();
+        outdatedNode.getDisk().restoreCopy(earlierDisk);
         outdatedNode.deleteRuntimeDirectory();
         outdatedNode.setUpgraded(false);
         outdatedNode.start();
@@ -239,7 +242,7 @@ final class RollingUpgrade implements Scenario {
                 ClusterObserver.LOCAL_STATE,
                 POLL_INTERVAL,
                 status -> Agreement.findAbsentNodes(status, nodes));
-        // Without its disk, the node must first learn which of its own gossip entries it has to supersede.
+        // With an old disk, the node must first learn which of its own gossip entries it has to supersede.
         run.observer.waitForStatus(
                 "the feature_level of " + outdatedNode,
                 nodes.getFirst(),

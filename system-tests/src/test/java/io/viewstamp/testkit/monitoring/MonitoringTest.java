@@ -3,17 +3,25 @@ package io.viewstamp.testkit.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.GetShardSetRequest;
+import io.viewstamp.protocol.Hello;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.security.HttpCaller;
+import io.viewstamp.testkit.security.RawConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +39,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP listeners of a secured cluster of real processes. */
 @Timeout(120)
@@ -83,11 +93,20 @@ class MonitoringTest {
                         line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1))));
     }
 
-    /** A request counts on the node that the client sent it to, which can be any member. */
-    private static Map<String, Double> sumSeries() {
-        return cluster.getNodes().stream()
-                .flatMap(node -> scrapeSeries(node).entrySet().stream())
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Double::sum));
+    private static Map<LocalNode, Map<String, Double>> scrapeAllNodes() {
+        Map<LocalNode, Map<String, Double>> values =
+                cluster.getNodes().stream().collect(Collectors.toMap(node -> node, MonitoringTest::scrapeSeries));
+        values.values().forEach(series -> series.keySet().removeIf(name -> name.startsWith(RATE_METRIC)));
+        return values;
+    }
+
+    /** Skips route notices. */
+    private static Response callNode(RawConnection connection, Request.Builder request) throws IOException {
+        Response response = connection.callNode(request);
+        while (response.getId() == 0) {
+            response = Response.parseFrom(connection.readFrame());
+        }
+        return response;
     }
 
     private static void waitForValue(LocalNode node, String series, double expected) {
@@ -108,19 +127,42 @@ class MonitoringTest {
         assertThat(selectors).hasSizeGreaterThan(10).isSubsetOf(exported);
     }
 
-    @Test
-    void countsRequestsWithoutAddingSeries() {
-        Map<String, Double> before = sumSeries();
-        cluster.getAdmin().createNamespace("counted", 3);
-        Namespace namespace = cluster.getClient().getNamespace("default");
-        for (int index = 0; index < 20; index++) {
-            namespace.put("key" + index, "x".repeat(1000));
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void countsRequestsOnTheirNodeWithoutAddingSeries(int nodeIndex) throws Exception {
+        LocalNode receiver = cluster.getNodes().get(nodeIndex);
+        Map<LocalNode, Map<String, Double>> initialValues = scrapeAllNodes();
+        long groupId =
+                cluster.getAdmin().createNamespace("counted" + nodeIndex, 3).getGroupId();
+        cluster.waitUntilHealthy();
+        try (RawConnection connection =
+                RawConnection.connect(receiver.getAddress(), credentials.getFiles(ClusterCredentials.ADMIN))) {
+            connection.sendHello(Hello.newBuilder().setFeatureLevel(FeatureLevel.CURRENT));
+            Request.Builder put = Request.newBuilder().setGroupId(groupId);
+            put.getWriteBuilder()
+                    .getCommandBuilder()
+                    .getPutBuilder()
+                    .setKey(ByteString.copyFromUtf8("key"))
+                    .setValue(ByteString.copyFrom(new byte[1000]));
+            for (int appliedCount = 0; appliedCount < 20; ) {
+                appliedCount += callNode(connection, put).hasWrite() ? 1 : 0;
+            }
+            Request.Builder invalid =
+                    Request.newBuilder().setGroupId(groupId).setGetShardSet(GetShardSetRequest.getDefaultInstance());
+            assertThat(callNode(connection, invalid).getFailure().getCode()).isEqualTo(FailureCode.INVALID_ARGUMENT);
         }
-        assertThat(namespace.getShardSetAsync("")).failsWithin(TIMEOUT);
 
-        Map<String, Double> after = sumSeries();
-        List.of(before, after).forEach(values -> values.keySet().removeIf(series -> series.startsWith(RATE_METRIC)));
-        assertThat(after.keySet()).isEqualTo(before.keySet());
+        Map<LocalNode, Map<String, Double>> finalValues = scrapeAllNodes();
+        String writeSeries = "viewstamp_requests_total{kind=\"write\"}";
+        finalValues.forEach((node, values) -> {
+            assertThat(values.keySet()).isEqualTo(initialValues.get(node).keySet());
+            if (!node.equals(receiver)) {
+                assertThat(values.get(writeSeries) - initialValues.get(node).get(writeSeries))
+                        .isLessThan(20);
+            }
+        });
+        Map<String, Double> before = initialValues.get(receiver);
+        Map<String, Double> after = finalValues.get(receiver);
         Map.of(
                         "viewstamp_requests_total{kind=\"write\"}", 20,
                         "viewstamp_request_failures_total{code=\"invalid_argument\"}", 1,

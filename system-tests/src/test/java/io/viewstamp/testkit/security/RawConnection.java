@@ -7,15 +7,17 @@ import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.security.TlsFiles;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 
 /** Frames of the native protocol on a blocking socket, without the checks of the client. */
-final class RawConnection implements AutoCloseable {
+public final class RawConnection implements AutoCloseable {
     static final int TIMEOUT_MILLIS = 60_000;
 
     private final Socket socket;
@@ -26,6 +28,10 @@ final class RawConnection implements AutoCloseable {
         socket.setSoTimeout(TIMEOUT_MILLIS);
     }
 
+    public static RawConnection connect(String address, TlsFiles files) throws IOException, GeneralSecurityException {
+        return connect(address, FixedKeyManager.createContext(files));
+    }
+
     static RawConnection connect(String address, SSLContext context) throws IOException {
         return new RawConnection(context.getSocketFactory()
                 .createSocket(
@@ -33,12 +39,12 @@ final class RawConnection implements AutoCloseable {
                         HostAndPort.parse(address).port()));
     }
 
-    HelloReply sendHello(Hello.Builder hello) throws IOException {
+    public HelloReply sendHello(Hello.Builder hello) throws IOException {
         sendFrame(hello.setProtocolVersion(Limits.PROTOCOL_VERSION).build());
         return HelloReply.parseFrom(readFrame());
     }
 
-    Response callNode(Request.Builder request) throws IOException {
+    public Response callNode(Request.Builder request) throws IOException {
         sendFrame(request.setId(nextRequestId++).build());
         return Response.parseFrom(readFrame());
     }
@@ -52,7 +58,7 @@ final class RawConnection implements AutoCloseable {
                         .array());
     }
 
-    byte[] readFrame() throws IOException {
+    public byte[] readFrame() throws IOException {
         DataInputStream input = new DataInputStream(socket.getInputStream());
         byte[] frame = new byte[input.readInt()];
         input.readFully(frame);

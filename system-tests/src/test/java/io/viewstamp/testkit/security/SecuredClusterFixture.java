@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,9 +112,10 @@ abstract class SecuredClusterFixture {
     }
 
     static void writeAccessFile() throws IOException {
-        Files.writeString(
-                credentials.getAccessFile(),
+        Path file = Files.writeString(
+                directory.resolve("access.new"),
                 "revoked-serial-numbers = " + REVOKED_SERIAL_NUMBERS + "\n" + String.join("", CLIENT_TABLES));
+        Files.move(file, credentials.getAccessFile(), StandardCopyOption.ATOMIC_MOVE);
     }
 
     static ViewstampClient openClient(TlsFiles files, String token) throws IOException {
