@@ -37,9 +37,6 @@ final class SessionTimers {
     /** Clients renew after a third of the TTL. */
     private static final double LATE_TTL_FRACTION = 0.4;
 
-    /** Counts from a session's deadline, which is logged, so that view changes do not restart it. */
-    private static final long MAX_POSTPONEMENT_MILLIS = 60_000;
-
     /** Covers the clients' backoff after a long outage; a backlog that follows postpones expiry by itself. */
     private static final long MAX_OUTAGE_GRACE_MILLIS = 10_000;
 
@@ -72,6 +69,7 @@ final class SessionTimers {
     private final TreeSet<Timer> queue =
             new TreeSet<>(Comparator.<Timer>comparingLong(timer -> timer.queuedDeadlineMillis)
                     .thenComparingLong(timer -> timer.session.id));
+    private final PostponementTimer postponement;
     private final long startMillis;
     private final long graceEndMillis;
 
@@ -89,6 +87,7 @@ final class SessionTimers {
         this.clock = clock;
         this.log = log;
         this.startMillis = clock.getMillis();
+        this.postponement = new PostponementTimer(context.getNanoTime(), startMillis);
         LogEntry firstEntry = createFirstEntry(state);
         this.isMarkPending = firstEntry != null && firstEntry.hasMarkSessionsIdle();
         for (Session session : sessions.getSessions()) {
@@ -232,8 +231,9 @@ final class SessionTimers {
     /** Returns the latest deadline that may expire now. */
     private long getExpiryMillis() {
         long nowMillis = clock.getMillis();
+        postponement.recordClocks(context.getNanoTime(), nowMillis);
         return nowMillis < graceEndMillis || context.mayRenewalsBeWaiting()
-                ? nowMillis - MAX_POSTPONEMENT_MILLIS
+                ? postponement.getExpiryMillis()
                 : nowMillis;
     }
 
