@@ -6,7 +6,7 @@
 
 **Cause.** Futures completed on a pool of eight threads. The resignation followed `onLost` without a timeout.
 
-**Fix.** Futures use the unbounded pool of the listeners. A grant that was lost at its deadline is resigned one TTL later at most. A general timeout was rejected,
+**Fix.** The pool of futures grows while all its threads block. A grant that was lost at its deadline is resigned one TTL later at most. A general timeout was rejected,
 because it would start the successor while `onLost` stops the work.
 
 **Test.** `BlockingCallbackTest.blockedCallbacksOfFuturesDelayNoOtherFuture`, `GrantDeliveryTest.blockedOnLostKeepsALostGrantForOneTtl`.

@@ -11,11 +11,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +72,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         unblocked.complete(null);
     }
 
-    private void acquireShards(ShardOptions options, int shardCount) {
+    private ShardMembership acquireShards(ShardOptions options, int shardCount) {
         session = cluster.openSession(pooledNamespace, 9000);
         CompletableFuture<ShardMembership> joined = session.joinShardSetAsync("s", 8, "worker", options, this);
         grants = a.take(WATCH_GRANTS);
@@ -80,6 +83,7 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
             grants.respond(createGrant("s/" + shard, 10, false));
             waitForEvent("acquired " + shard);
         }
+        return joined.join();
     }
 
     private void requestReleases(int... shards) {
@@ -220,5 +224,53 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         waitForEvent("session closed");
 
         assertThat(events).containsSubsequence("released 0", "released 1", "session closed");
+    }
+
+    @Test
+    void burstOfShortCallbacksUsesFewThreads() {
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        Object lock = new Object();
+        long[] lastStartNanos = {System.nanoTime()};
+        long[] stallCount = {0};
+        List<CompletableFuture<Void>> puts = Stream.generate(() -> pooledNamespace
+                        .putAsync("key", "value")
+                        .thenRun(() -> {
+                            threads.add(Thread.currentThread());
+                            synchronized (lock) {
+                                long nowNanos = System.nanoTime();
+                                stallCount[0] += (nowNanos - lastStartNanos[0]) / 50_000_000;
+                                lastStartNanos[0] = nowNanos;
+                                LockSupport.parkNanos(1_000_000);
+                            }
+                        }))
+                .limit(1000)
+                .toList();
+        waitUntil(() -> puts.stream().allMatch(CompletableFuture::isDone));
+
+        // Each stall of the machine may double the pool.
+        assertThat(threads.size()).isLessThan(150 << Math.min(stallCount[0], 10));
+    }
+
+    @Test
+    void queuedShardGetsAWholeReleaseTimeoutForItsOnLost() {
+        blockCallbacks("released 0");
+        CompletableFuture<Void> stopped = new CompletableFuture<>();
+        acquireShards(SERIAL, 2).getOwnership(1).orElseThrow().onLost(reason -> {
+            events.add("stopping 1");
+            stopped.join();
+        });
+        requestReleases(0);
+        waitForEvent("released 0");
+        requestReleases(1);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS - 1);
+        unblockCallbacks();
+        waitForEvent("stopping 1");
+        loop.advanceMillis(1);
+        stopped.complete(null);
+        waitForEvent("resigned s/1");
+
+        assertThat(events).containsSubsequence("released 1", "resigned s/1");
     }
 }

@@ -31,8 +31,9 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
 
     private final List<String> calls = new ArrayList<>();
     private final DeferringExecutor executor = new DeferringExecutor(loop);
-    private final Namespace workerNamespace =
-            cluster.createBuilder().callbackExecutor(executor).build().getNamespace("default");
+    private final ViewstampClient worker =
+            cluster.createBuilder().callbackExecutor(executor).build();
+    private final Namespace workerNamespace = worker.getNamespace("default");
     private Session session;
     private Exchange grants;
     private CompletableFuture<ShardMembership> joined;
@@ -242,5 +243,20 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
         assertThat(session.joinShardSetAsync("t", 4, "worker", OPTIONS, this)).isNotDone();
         assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
                 .isZero();
+    }
+
+    @Test
+    void replacedClientDisplacesNobodyInAnotherNamespace() {
+        acceptJoin(sendJoin(OPTIONS));
+        reportReplacement(MEMBER_ID);
+        confirmCommands();
+        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
+                .setNamespace("other")
+                .build();
+        Session other = cluster.openSession(worker.getNamespace("other"), 9000);
+
+        assertThat(other.joinShardSetAsync("s", 4, "worker", OPTIONS, this)).isNotDone();
+        assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
+                .isOne();
     }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The core of one client, and the executors that keep application code off its loop. */
 final class ClientContext {
     private final ClientCore core;
+    private final Executor futureExecutor;
     private final Executor listenerExecutor;
 
     /** For the shard callbacks that the application's executor does not start. Null if it has none, or in a simulation. */
@@ -33,6 +35,7 @@ final class ClientContext {
     ClientContext(ClientCore core, @Nullable Executor callbackExecutor, boolean isSimulated) {
         this.core = core;
         this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : addFallback(callbackExecutor);
+        this.futureExecutor = callbackExecutor == null ? DefaultPools.FUTURES : listenerExecutor;
         this.fallbackExecutor = callbackExecutor == null || isSimulated ? null : DefaultPools.LISTENERS;
     }
 
@@ -87,7 +90,7 @@ final class ClientContext {
     /** Returns the executor for the future of the operation being started; null if a blocking call will wait for it. */
     @Nullable
     Executor getResultExecutor() {
-        return IoThreads.isStartingBlockingCall() ? null : listenerExecutor;
+        return IoThreads.isStartingBlockingCall() ? null : futureExecutor;
     }
 
     /** Creates a future that outlives the operation being started. */
@@ -100,7 +103,7 @@ final class ClientContext {
     }
 
     ShardCallbackQueue createShardCallbackQueue() {
-        return new ShardCallbackQueue(listenerExecutor, fallbackExecutor);
+        return new ShardCallbackQueue(listenerExecutor, fallbackExecutor, this::getNowNanos);
     }
 
     /**
@@ -161,11 +164,18 @@ final class ClientContext {
 
     /** Shared by all clients and created on first use. */
     private static final class DefaultPools {
-        /** Unbounded, so that no blocked callback delays a future or the report of a loss. */
-        static final Executor LISTENERS = new ElasticExecutor(Executors.newCachedThreadPool(task -> {
-            Thread thread = new Thread(task, "viewstamp-client-listener");
-            thread.setDaemon(true);
-            return thread;
-        }));
+        static final Executor FUTURES = new FutureExecutor(createThreadFactory("viewstamp-client-future"));
+
+        /** Unbounded, so that no blocked listener delays another's report of a loss. */
+        static final Executor LISTENERS =
+                new ElasticExecutor(Executors.newCachedThreadPool(createThreadFactory("viewstamp-client-listener")));
+
+        private static ThreadFactory createThreadFactory(String name) {
+            return task -> {
+                Thread thread = new Thread(task, name);
+                thread.setDaemon(true);
+                return thread;
+            };
+        }
     }
 }

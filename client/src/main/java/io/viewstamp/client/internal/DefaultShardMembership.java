@@ -360,6 +360,10 @@ final class DefaultShardMembership implements ShardMembership {
                 setIncarnation(Objects.requireNonNull(getIncarnations().get(earlier.getInstanceId())));
             }
         }
+        if (earlier == null && registry.replacedInstanceIds.contains(join.getInstanceId())) {
+            // Namespaces share no order, so this process ranks last in a new one.
+            setIncarnation(1);
+        }
         registry.latestMemberships.put(key, this);
         return true;
     }
@@ -415,6 +419,7 @@ final class DefaultShardMembership implements ShardMembership {
 
     private void reportReplacement() {
         replaced = true;
+        session.getContext().getShardRegistry().replacedInstanceIds.add(join.getInstanceId());
         LoggerFactory.getLogger(DefaultShardMembership.class)
                 .info(
                         "a newer process has taken over instance id '{}' in shard set '{}'",

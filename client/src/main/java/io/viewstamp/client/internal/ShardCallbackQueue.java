@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,15 @@ final class ShardCallbackQueue {
         private final Runnable body;
         private boolean isWaiting;
 
+        /** When the task last advanced towards running. */
+        volatile long startNanos;
+
         Task(Runnable body) {
             this.body = body;
         }
     }
 
+    private final LongSupplier clock;
     private final Executor executor;
 
     /** Null if a task counts as started once {@link #executor} has it. */
@@ -43,7 +48,8 @@ final class ShardCallbackQueue {
 
     private @Nullable Task currentSerialTask;
 
-    ShardCallbackQueue(Executor executor, @Nullable Executor fallbackExecutor) {
+    ShardCallbackQueue(Executor executor, @Nullable Executor fallbackExecutor, LongSupplier clock) {
+        this.clock = clock;
         this.executor = executor;
         this.fallbackExecutor = fallbackExecutor;
     }
@@ -89,6 +95,7 @@ final class ShardCallbackQueue {
         while (currentSerialTask == null && !waitingTasks.isEmpty()) {
             Task task = waitingTasks.remove();
             task.isWaiting = false;
+            task.startNanos = clock.getAsLong();
             dispatchedTasks.add(task);
             tasks.add(task);
             if (bypassedTasks.size() >= MAX_BYPASSED_TASKS) {
@@ -117,7 +124,11 @@ final class ShardCallbackQueue {
 
     /** Both executors may have the task. */
     private synchronized boolean tryStartTask(Task task) {
-        return dispatchedTasks.remove(task);
+        boolean isFirstStart = dispatchedTasks.remove(task);
+        if (isFirstStart) {
+            task.startNanos = clock.getAsLong();
+        }
+        return isFirstStart;
     }
 
     /** Returns the tasks that may start now. */

@@ -247,9 +247,10 @@ final class ShardHolder implements DefaultLeadership.Holder {
         // A callback that starts now either gets the whole timeout, or learns that the grant is given up.
         synchronized (this) {
             long startNanos = Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos);
-            boolean hasStarted = listenerState.callbacks.hasStarted(Objects.requireNonNull(latestTask));
-            long deadlineNanos =
-                    Math.max(lossNanos, startNanos) + (hasStarted ? getReleaseTimeoutNanos() : getBypassTimeoutNanos());
+            ShardCallbackQueue.Task task = Objects.requireNonNull(latestTask);
+            boolean hasStarted = listenerState.callbacks.hasStarted(task);
+            long deadlineNanos = Math.max(Math.max(lossNanos, task.startNanos), startNanos)
+                    + (hasStarted ? getReleaseTimeoutNanos() : getBypassTimeoutNanos());
             if (nowNanos < deadlineNanos) {
                 releaseAlarm.wakeAt(Math.min(deadlineNanos, nowNanos + getReleaseTimeoutNanos()));
                 return;

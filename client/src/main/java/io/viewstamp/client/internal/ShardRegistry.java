@@ -50,6 +50,9 @@ final class ShardRegistry {
     /** The membership whose incarnation the first join of another set repeats, so that the same process wins in both. */
     final Map<NamespaceInstanceId, DefaultShardMembership> latestMemberships = new HashMap<>();
 
+    /** The instance ids that a newer process has taken over, in any namespace. */
+    final Set<String> replacedInstanceIds = new LinkedHashSet<>();
+
     /** See {@link HandoffWarmUp}. */
     boolean isWarmedUp;
 

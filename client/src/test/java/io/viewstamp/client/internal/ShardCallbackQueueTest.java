@@ -13,7 +13,7 @@ class ShardCallbackQueueTest {
     @ValueSource(booleans = {true, false})
     void tasksThatABlockedExecutorDoesNotStartRunOnceOnTheFallback(boolean isSerial) {
         List<Runnable> blockedExecutorQueue = new ArrayList<>();
-        ShardCallbackQueue queue = new ShardCallbackQueue(blockedExecutorQueue::add, Runnable::run);
+        ShardCallbackQueue queue = new ShardCallbackQueue(blockedExecutorQueue::add, Runnable::run, () -> 0);
         List<String> calls = new ArrayList<>();
         List<ShardCallbackQueue.Task> tasks = Stream.of("first", "second")
                 .map(name -> new ShardCallbackQueue.Task(() -> calls.add(name)))
