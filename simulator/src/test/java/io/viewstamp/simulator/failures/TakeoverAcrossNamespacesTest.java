@@ -6,7 +6,6 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
-import io.viewstamp.testsupport.ExpectedFailure;
 import io.viewstamp.simulator.control.Requests;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,6 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     public void onReleased(int shard) {}
 
     @Test
-    @ExpectedFailure("Two processes whose first joins of two namespaces interleave each replace the other in one")
     void oneProcessWinsInBothNamespaces() {
         startCluster();
         cluster.run(primary, Requests.create(OTHER_NAMESPACE));
