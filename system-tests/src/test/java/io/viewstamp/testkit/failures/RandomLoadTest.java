@@ -109,11 +109,11 @@ class RandomLoadTest {
 
             assertThat(cluster.getUnexpectedExits()).isEmpty();
             assertThat(writers).allMatch(writer -> writer.leadership.isLeader());
- cluster.getNodes().forEach(LocalNode::kill);
+            cluster.getNodes().forEach(LocalNode::kill);
             cluster.startNodes(cluster.getNodes());
             cluster.waitUntilHealthy();
             writers.forEach(CheckedWriter::checkKeys);
-            
+
             assertThat(refusals).allMatch(message -> message.matches(".*(memory_bytes|disk_bytes|quota_bytes).*"));
 
             writers.forEach(writer -> writer.namespace.delete(KeyRange.prefix("load/")));
