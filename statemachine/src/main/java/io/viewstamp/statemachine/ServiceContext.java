@@ -12,6 +12,11 @@ public interface ServiceContext {
     /** Returns the monotonic clock. */
     long getNanoTime();
 
+    /** Returns true while the node refuses all requests of clients to this replica, renewals included. */
+    default boolean isRefusingClients() {
+        return false;
+    }
+
     /**
      * Appends a command to the log. Unless {@link GroupService#stopServing} comes first, {@link GroupService#apply}
      * later receives this same array with the returned op-number.

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The clock against which sessions expire. It never runs faster than the monotonic clock, so no renewal is shortened,
- * and it stops while the primary is paused or its quorum does not answer, so an outage does not count.
+ * and it stops while the primary is paused or refuses clients, or its quorum does not answer, so an outage does not count.
  */
 final class ServingClock {
     /** The most that one pause of the primary, or one unanswered confirmation, adds to the clock. */
@@ -32,7 +32,7 @@ final class ServingClock {
         long nowNanos = context.getNanoTime();
         long allowedNanos =
                 isProbing ? Math.max(0, probeStartNanos + MAX_STALL_NANOS - lastReadNanos) : MAX_STALL_NANOS;
-        elapsedNanos += Math.min(nowNanos - lastReadNanos, allowedNanos);
+        elapsedNanos += context.isRefusingClients() ? 0 : Math.min(nowNanos - lastReadNanos, allowedNanos);
         lastReadNanos = nowNanos;
         return TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
     }

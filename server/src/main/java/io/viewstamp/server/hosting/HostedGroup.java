@@ -343,7 +343,10 @@ final class HostedGroup implements ReplicaHost {
         requests.tick();
         state.getOutageMeter()
                 .tick(
-                        report != null && report.status() == ReplicaStatus.NORMAL && !isBetweenPrimaries(),
+                        report != null
+                                && report.status() == ReplicaStatus.NORMAL
+                                && !isBetweenPrimaries()
+                                && !state.isRefusingClients(),
                         loop.getNanoTime());
         callReplica(running -> {
             running.tick();

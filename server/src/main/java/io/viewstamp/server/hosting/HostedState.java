@@ -258,6 +258,11 @@ final class HostedState implements ServiceContext {
         return route.getEpoch() > 0 || route.getView() > 0;
     }
 
+    @Override
+    public boolean isRefusingClients() {
+        return replicaLoop.getContext().routes().findSuspension(group.getGroupId()) != null;
+    }
+
     OutageMeter getOutageMeter() {
         return outageMeter;
     }
