@@ -10,6 +10,7 @@ import io.viewstamp.cli.command.Terminal;
 import io.viewstamp.testkit.process.ChildProcesses;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,8 +29,12 @@ final class CommandRunner implements AutoCloseable {
             return output.toStringUtf8().replaceFirst("\n\\z", "");
         }
 
-        JsonNode getJson() throws IOException {
-            return new ObjectMapper().readTree(getText());
+        JsonNode getJson() {
+            try {
+                return new ObjectMapper().readTree(getText());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         void assertFailure(int expectedExitCode, String expectedMessage) {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,15 +65,18 @@ class CommandsTest {
         cli.run("namespace create top-traffic").getText();
         try (ViewstampClient client =
                 ViewstampClient.builder().endpoints(cluster.getEndpoints()).build()) {
-            Polling.waitUntil("top to name the busy namespace", Duration.ofMinutes(1), () -> {
+            // Idle namespaces are listed too, and the windows of namespaces and clients end at different times.
+            AtomicReference<JsonNode> top = new AtomicReference<>();
+            Polling.waitUntil(() -> "both rates in " + top.get(), Duration.ofMinutes(1), () -> {
                 IntStream.range(0, 500)
                         .forEach(_ -> client.getNamespace("top-traffic").get("key"));
-                return cli.run("top --count 1").getText().contains("top-traffic");
+                top.set(cli.run("top --count 1 --json").getJson());
+                return top.get().at("/namespaces/0/name").asText().equals("top-traffic")
+                        && top.get().at("/namespaces/0/requests_per_second").asLong() > 0
+                        && top.get().at("/clients/0/requests_per_second").asLong() > 0
+                        && cli.run("top --count 1").getText().contains("top-traffic");
             });
-            var top = cli.run("top --count 1 --json").getJson();
-            assertThat(top.at("/namespaces/0/requests_per_second").asLong()).isPositive();
-            assertThat(top.at("/clients/0/requests_per_second").asLong()).isPositive();
-            assertThat(top.at("/clients/0/address").asText()).contains("127.0.0.1");
+            assertThat(top.get().at("/clients/0/address").asText()).contains("127.0.0.1");
         }
         cli.run("namespace delete top-traffic --yes").getText();
     }
