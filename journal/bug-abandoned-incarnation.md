@@ -9,10 +9,12 @@ three. At the next view change it exited as superseded.
 
 **Fix.** After a start with an empty, corrupt or provably old disk, a recovery adds 1,024 instead of 1.
 
-The exit remains possible if an abandoned recovery had itself followed a wipe, or if the disk is an old copy that nothing proves old.
-The restarted node then recovers, and no data is at risk. Ordering incarnations by the wall clock would cover that, but learners choose theirs at
-random. Never exiting at a first supersession would let two processes with one name displace each other.
+That does not cover a second wipe, or an old copy that nothing proves old. So a restarted replica that still lacks some member's crash vector
+attributes its first supersession to an earlier run (`AbandonedIncarnations`). It recovers as before, but the node keeps running. A second supersession
+ends the node, so two processes with one name cannot keep displacing each other. Ordering incarnations by the wall clock was rejected, because
+learners choose theirs at random.
 
-**Test.** `ResumptionTest.abandonedRecoveriesDoNotSupersedeTheRecoveryAfterAWipe`, which failed before. The remaining case is an expected failure beside it.
+**Tests.** `ResumptionTest.abandonedRecoveriesDoNotSupersedeTheRecoveryAfterAWipe` and `...AfterARollback`, which failed before. Two further tests there
+require the exits that remain.
 
-**Cost.** None.
+**Cost.** A duplicate process can cause one more recovery before one of the two exits.

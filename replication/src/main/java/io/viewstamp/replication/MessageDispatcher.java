@@ -143,6 +143,7 @@ final class MessageDispatcher {
             for (int index = 0; index < incarnations.length; index++) {
                 raiseIncarnation(index, incarnations[index]);
             }
+            context.abandonedIncarnations.onCrashVectorMerged(sender);
         }
         long incarnation = envelope.incarnation();
         if (incarnation != ReplicaContext.NO_INCARNATION && incarnation < metadata.incarnations[senderIndex]) {
@@ -176,12 +177,17 @@ final class MessageDispatcher {
             context.markStateLost();
         }
         if (context.incarnationChosen) {
-            // An incarnation from before this start shows an obsolete disk, not a second process.
-            boolean obsoleteDisk = !context.incarnationConfirmed && !excluded && !context.host.isDiskTrusted();
-            superseded |= metadata.mode == Mode.MEMBER && !obsoleteDisk;
+            superseded |= metadata.mode == Mode.MEMBER && (excluded || !tryAttributeToEarlierRun());
             context.host.onEvent(ProtocolEvent.INCARNATION_SUPERSEDED);
             transitions.startRecovery();
         }
+    }
+
+    /** Returns true if a later incarnation of this member may predate this start, and so shows no second process. */
+    private boolean tryAttributeToEarlierRun() {
+        return !context.host.isDiskTrusted()
+                && (!context.incarnationConfirmed
+                        || context.abandonedIncarnations.tryAttributeSupersession(context.getOtherMembers()));
     }
 
     private void dispatchBetweenMembers(String sender, Envelope envelope) {
@@ -251,8 +257,8 @@ final class MessageDispatcher {
             return;
         }
         // With any other vector the answer aborts the round, and this incarnation has not taken part.
-        if (role instanceof Recovering recovering && Arrays.equals(proposal.incarnations(), metadata.incarnations)) {
-            recovering.onGroupRecoveryResponseSent();
+        if (Arrays.equals(proposal.incarnations(), metadata.incarnations)) {
+            role.onGroupRecoveryResponseSent();
         }
         context.send(
                 sender,

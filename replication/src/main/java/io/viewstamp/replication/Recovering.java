@@ -108,7 +108,8 @@ final class Recovering implements Role {
         advance();
     }
 
-    void onGroupRecoveryResponseSent() {
+    @Override
+    public void onGroupRecoveryResponseSent() {
         responseMillis = context.clock.getMillis();
     }
 

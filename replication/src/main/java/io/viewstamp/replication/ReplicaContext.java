@@ -26,6 +26,7 @@ final class ReplicaContext {
     final Transitions transitions;
     final ReadBarriers readBarriers;
     final LossDeclarations lossDeclarations;
+    final AbandonedIncarnations abandonedIncarnations = new AbandonedIncarnations();
 
     /** Outlives roles and transfers: a checkpoint is committed state, valid in every later view and epoch. */
     @Nullable

@@ -8,6 +8,7 @@ import java.util.Set;
 /**
  * A restarted member whose disk holds all that its incarnation has promised. A later incarnation may have run on
  * another disk, so it stays passive until f other members know of none. It could form no quorum without them anyway.
+ * Recovering members do not count, because their disks may be old copies.
  */
 final class Resuming implements Role {
     private final ReplicaContext context;
@@ -15,6 +16,7 @@ final class Resuming implements Role {
     private final RecoveryPoll poll;
     private final RetryTimer retryTimer;
     private final Set<String> confirmingMembers = new HashSet<>();
+    private long groupRecoveryView = -1;
 
     /** {@code firstEntry} is that of {@link Transitions#resume}. */
     Resuming(ReplicaContext context, boolean firstEntry) {
@@ -43,10 +45,13 @@ final class Resuming implements Role {
     @Override
     public void onMessage(String sender, Envelope envelope) {
         if (envelope.message() instanceof RecoveryPollResponse response) {
-            if (response.nonce() == poll.nonce() && !response.stateLost()) {
+            if (response.nonce() == poll.nonce() && response.phase() == RecoveryPhase.RECOVERED) {
                 confirmingMembers.add(sender);
                 finishIfConfirmed();
             }
+        } else if (envelope.message() instanceof Message.StartView) {
+            // A group recovery may have ended.
+            context.broadcast(poll);
         }
     }
 
@@ -62,6 +67,17 @@ final class Resuming implements Role {
         if (retryTimer.pollExpired()) {
             context.broadcast(poll);
         }
+    }
+
+    /** A group recovery may need this log before any other member can confirm the incarnation. */
+    @Override
+    public boolean isLogSourceFor(String node) {
+        return groupRecoveryView == context.metadata.view && context.isPrimary(node);
+    }
+
+    @Override
+    public void onGroupRecoveryResponseSent() {
+        groupRecoveryView = context.metadata.view;
     }
 
     @Override

@@ -37,4 +37,7 @@ sealed interface Role permits Primary, Backup, ViewChange, Recovering, Resuming,
     default boolean isLogSourceFor(String node) {
         return false;
     }
+
+    /** This replica takes part in the group recovery of the current view. */
+    default void onGroupRecoveryResponseSent() {}
 }

@@ -174,6 +174,11 @@ final class Transitions {
         boolean wasPrimary = role instanceof Primary;
         state.enterEpoch(next, mode);
         context.incarnationChosen = true;
+        if (mode == Mode.MEMBER && context.incarnationConfirmed) {
+            context.abandonedIncarnations.markImpossible();
+        } else {
+            context.abandonedIncarnations.markPossible();
+        }
         context.host.onEvent(
                 mode == Mode.RECOVERING ? ProtocolEvent.EPOCH_ENTERED_RECOVERING : ProtocolEvent.EPOCH_ENTERED);
         if (wasPrimary) {

@@ -56,6 +56,7 @@ public final class ViewstampedReplica implements Replica {
         metadata.stateLost = true;
         var replica = new ViewstampedReplica(host, metadata);
         replica.context.incarnationForgotten = true;
+        replica.context.abandonedIncarnations.markPossible();
         return replica.startEmpty();
     }
 
@@ -63,6 +64,7 @@ public final class ViewstampedReplica implements Replica {
     public static Replica restart(ReplicaHost host, StoredReplica stored) {
         var replica = new ViewstampedReplica(host, Metadata.decode(stored.metadata()));
         replica.state.load(stored);
+        replica.context.abandonedIncarnations.markPossible();
         if (stored.condition() != StoredReplica.Condition.CURRENT) {
             replica.markRecoveryRequired(stored.condition());
         } else {

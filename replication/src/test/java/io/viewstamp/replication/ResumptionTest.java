@@ -3,7 +3,6 @@ package io.viewstamp.replication;
 import static io.viewstamp.replication.StoredReplica.Condition.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +31,72 @@ class ResumptionTest extends ScriptedGroupTest {
         assertThat(b.exited).isFalse();
     }
 
+    /** E registers its next incarnation with A, B and D. C misses it, and a rollback makes D forget it. */
+    @Test
+    void unverifiedDiskConfirmsNoIncarnation() {
+        var five = new TestGroup(1, "A", "B", "C", "D", "E");
+        TestNode node = five.getNode("E");
+        node.diskTrusted = false;
+        TestNode.Disk obsoleteDisk = node.durableDisk;
+        TestNode.Disk unverifiedDisk = five.getNode("D").durableDisk;
+        five.dropRule = packet -> packet.from().equals("C") || packet.to().equals("C");
+        node.reboot();
+        five.run(1_000);
+        five.commit("w");
+
+        five.dropRule = packet -> "AB".contains(packet.from()) != "AB".contains(packet.to());
+        five.getNode("D").restart(unverifiedDisk, StoredReplica.Condition.UNVERIFIED);
+        node.restart(obsoleteDisk, CURRENT);
+        five.run(10_000);
+
+        assertThat(node.getStatus()).isEqualTo(ReplicaStatus.TRANSITIONING);
+        five.assertConverges("w");
+        assertThat(node.exited).isFalse();
+    }
+
+    @Test
+    void resumingMemberSuppliesItsLogToAGroupRecovery() {
+        commitWithoutC("w");
+        a.wipe(group.initial);
+        c.reboot();
+        b.restart();
+
+        group.assertConverges("w");
+    }
+
+    /** B has not heard from C, so the first later incarnation may be that of an abandoned recovery. */
+    @Test
+    void secondSupersessionEndsAProcessThatLacksACrashVector() {
+        b.diskTrusted = false;
+        group.dropRule = packet -> packet.from().equals("C");
+        b.restart();
+        group.run(1_000);
+
+        supersedeB(10);
+        assertThat(b.getStatus()).isEqualTo(ReplicaStatus.RECOVERING);
+        group.assertConverges();
+        assertThat(b.exited).isFalse();
+
+        supersedeB(10_000);
+        assertThat(b.exited).isTrue();
+    }
+
+    @Test
+    void firstSupersessionEndsAProcessThatHasAllCrashVectors() {
+        b.diskTrusted = false;
+        b.restart();
+        group.run(1_000);
+
+        supersedeB(10);
+
+        assertThat(b.exited).isTrue();
+    }
+
+    private void supersedeB(long incarnation) {
+        b.replica.onMessage("A", new Envelope(0, 0, 0, new Message.Superseded(new long[] {0, incarnation, 0})));
+        group.runUntilIdle();
+    }
+
     @Test
     void majorityResumesWithoutTheOtherMember() {
         commitWithoutC("w");
@@ -48,8 +113,6 @@ class ResumptionTest extends ScriptedGroupTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "in a group of five, recoveries that a node abandoned before a rollback of its disk can make it exit once")
     void abandonedRecoveriesDoNotSupersedeTheRecoveryAfterARollback() {
         assertNoExitAfterAbandonedRecoveries(false);
     }
@@ -58,6 +121,7 @@ class ResumptionTest extends ScriptedGroupTest {
     private static void assertNoExitAfterAbandonedRecoveries(boolean wipesDisk) {
         var five = new TestGroup(1, "A", "B", "C", "D", "E");
         TestNode node = five.getNode("E");
+        node.diskTrusted = false;
         TestNode.Disk oldDisk = node.durableDisk;
         five.dropRule = packet -> packet.from().equals("E")
                 && !packet.to().equals("B")
