@@ -20,6 +20,17 @@ n1's and n2's disks and runtime directories are the same in both, and only one d
 the second. So one of the two starts must need recovery. Keeping the watermark whenever there is a single witness would choose the other one, and
 a replaced pod or a planned reboot would again stop a group while one member is absent. A sequential stop has a remedy: stop the nodes together, or start the last one too.
 
-**Tests.** `SequentialStopTest`, which failed before. `majorityWithoutTheLastNodeServes` is expected to fail.
+A second look tried three more ideas:
+
+| Idea | Why it fails |
+|---|---|
+| n3 returns the proof when it stops | No other process runs then, and n2's runtime directory is on another machine. |
+| n2 keeps its watermark if it holds n1's deposit, which shows a planned stop | A pod that was evicted and is pending has left the same deposit. Replacing n2's pod would then stop the group. |
+| n2 keeps both proofs, and n3 confirms only a process that shows the watermark gone | A new boot id shows that on the same machine only. A new container cannot show it. |
+
+A node that starts more than 3 s before its witnesses also needs recovery. It cannot keep waiting, because they may never return, and it must listen
+for a group recovery or `node remove --lost`. A confirmation after its replicas have begun to recover might be made safe, but was not built.
+
+**Tests.** `SequentialStopTest`, which failed before. `majorityWithoutTheLastNodeServes` and `majorityServesIfTheLastNodeStartsLate` are expected to fail.
 
 **Cost.** A start takes up to 3 s longer if most of its witnesses are down.

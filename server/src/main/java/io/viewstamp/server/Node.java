@@ -270,10 +270,20 @@ public final class Node {
             Watermark position = confirmedPosition;
             executeOpeningStep(
                     () -> {
-                        inheritedDeposits = storageEnvironment.watermarkStore().takeDeposits();
-                        return Storage.open(storageOptions, storageEnvironment, this, position);
+                        Storage.Opened opened = Storage.open(storageOptions, storageEnvironment, this, position);
+                        inheritDeposits();
+                        return opened;
                     },
                     this::onStorageOpened);
+        }
+
+        /** Deletes the stored deposits, so it follows every step that can fail the opening. Blocks. */
+        private void inheritDeposits() {
+            try {
+                inheritedDeposits = storageEnvironment.watermarkStore().takeDeposits();
+            } catch (IOException e) {
+                LOG.warn("Node {} cannot read the shutdowns that it has witnessed: {}", identity.name(), e.toString());
+            }
         }
 
         /** Passes the result of {@code blockingStep} to {@code onSuccess} on the control loop, or ends this run. */
@@ -347,13 +357,14 @@ public final class Node {
                     : inheritedDeposits;
             runtime.getBlockingExecutor().execute(() -> {
                 try (opened) {
+                    // First, because the shutdown record fails on a full disk.
+                    storageEnvironment.watermarkStore().storeDeposits(deposits);
                     if (!addressesByWitness.isEmpty() && opened.writeShutdownRecord(addressesByWitness)) {
                         LOG.info(
                                 "Node {} stopped cleanly, with the witnesses {}",
                                 identity.name(),
                                 addressesByWitness.keySet());
                     }
-                    storageEnvironment.watermarkStore().storeDeposits(deposits);
                 } catch (IOException | RuntimeException e) {
                     LOG.warn("Cannot close the storage of node {}: {}", identity.name(), e.toString());
                 }

@@ -45,6 +45,34 @@ class SequentialStopTest extends ScriptedFailureTest {
     }
 
     @Test
+    @ExpectedFailure("a node that starts more than 3 s before its witnesses needs recovery")
+    void majorityServesIfTheLastNodeStartsLate() {
+        nodes.get(1).start();
+        cluster.runForMillis(15_000);
+        nodes.getLast().start();
+
+        assertKeyIsServed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void depositsOutlastAFailedStartOfTheWitness(boolean isKilled) {
+        ScriptedNode witness = nodes.getLast();
+        witness.disk.setFull(true);
+        witness.start();
+        cluster.runForMillis(1_000);
+        witness.disk.setFull(false);
+        if (isKilled) {
+            witness.kill();
+            witness.start();
+        }
+        cluster.runForMillis(3_000);
+        nodes.get(1).start();
+
+        assertKeyIsServed();
+    }
+
+    @Test
     void onlyTheNextProcessOfAWitnessInheritsItsDeposits() {
         ScriptedNode node = nodes.get(1);
         ScriptedNode witness = nodes.getLast();
