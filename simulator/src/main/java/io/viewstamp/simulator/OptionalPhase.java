@@ -7,6 +7,7 @@ public enum OptionalPhase {
     RETURN_AFTER_DECLARED_LOSS(10),
     OBSOLETE_DECLARATION(5),
     SLOW_DEVICES(5),
+    BUFFER_SHORTAGES(3),
     EXCESS_LOSS(20);
 
     final int seedPercent;

@@ -10,6 +10,7 @@ import io.viewstamp.simulator.cluster.SlowDevices;
 import io.viewstamp.simulator.runtime.Randomness;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.simulator.runtime.TraceLoggerProvider;
+import io.viewstamp.simulator.workload.BulkWatcher;
 import io.viewstamp.simulator.workload.ProbeClient;
 import io.viewstamp.simulator.workload.Workload;
 import io.viewstamp.testkit.checker.CheckResult;
@@ -141,6 +142,9 @@ public final class Simulation {
         if (drawPhase(OptionalPhase.SLOW_DEVICES)) {
             checkProgressOnSlowDevices();
         }
+        if (drawPhase(OptionalPhase.BUFFER_SHORTAGES)) {
+            checkStreamsAfterBufferShortages();
+        }
         checkProgressUnderLastingFaults();
         if (drawPhase(OptionalPhase.EXCESS_LOSS)) {
             checkRefusalAfterExcessLoss();
@@ -219,6 +223,21 @@ public final class Simulation {
         devices.restore();
         workload.resetProgress();
         awaitProgress("end of the slow devices", workload::listMissingRecovery);
+    }
+
+    /** Checks after each shortage, because the next one could resume a stream that has missed its notification. */
+    private void checkStreamsAfterBufferShortages() {
+        BulkWatcher watcher = new BulkWatcher(cluster, Workload.FINAL_NAMESPACE, random.split());
+        for (int round = 0; round < 10; round++) {
+            SlowDevices devices = new SlowDevices(cluster, random.split());
+            long durationMillis = random.nextLong(100, 1000);
+            watcher.startBurst(durationMillis);
+            devices.runWithBufferShortage(durationMillis);
+            awaitProgress("end of a buffer shortage", watcher::listMissingProgress);
+        }
+        watcher.terminate();
+        workload.resetProgress();
+        awaitProgress("end of the buffer shortages", workload::listMissingRecovery);
     }
 
     /** A pipeline leaves a silent member, and a backlog postpones expiry by a minute in total despite view changes. */

@@ -56,6 +56,7 @@ class SimulationTest {
         "RETURN_AFTER_DECLARED_LOSS, check.return_after_declared_loss, 4",
         "OBSOLETE_DECLARATION, check.obsolete_declaration.members_3, 20",
         "SLOW_DEVICES, check.slow_devices, 10",
+        "BUFFER_SHORTAGES, check.bulk_watch_event, 10",
         "EXCESS_LOSS, check.refusal_after_excess_loss, 4"
     })
     void passesEachOptionalPhase(String phase, String counter, String runCount) throws IOException {

@@ -32,15 +32,10 @@ public final class SlowDevices {
         for (Machine machine : cluster.getMachines()) {
             String node = machine.getName();
             if (machine.isRunning() && random.nextBoolean()) {
-                long freeBytes = random.nextLong(1, 64) << 10;
-                scheduler.printTrace("FAULT " + node + " has " + freeBytes + " bytes of free buffers");
-                restoreActions.add(machine.occupyBuffers(freeBytes));
+                occupyBuffers(machine);
             }
             if (slowsDisks) {
-                long syncNanos = random.nextLong(600, 1600) * Scheduler.MILLISECOND;
-                scheduler.printTrace("FAULT syncs of " + node + " take " + syncNanos / Scheduler.MILLISECOND + " ms");
-                machine.setSyncNanos(syncNanos);
-                restoreActions.add(() -> machine.setSyncNanos(0));
+                slowDownDisk(machine, random.nextLong(600, 1600));
             } else {
                 long packetsPerSecond = random.nextLong(700, 3000);
                 scheduler.printTrace("FAULT " + node + " passes " + packetsPerSecond + " packets/s");
@@ -48,6 +43,30 @@ public final class SlowDevices {
             }
         }
         scheduler.runFor(drawMillisAsNanos(random, 100, 5000));
+    }
+
+    /** Syncs are slow too, so that responses to writes are outstanding when the shortage ends. */
+    public void runWithBufferShortage(long durationMillis) {
+        for (Machine machine : cluster.getMachines()) {
+            if (machine.isRunning()) {
+                occupyBuffers(machine);
+                slowDownDisk(machine, random.nextLong(1, durationMillis / 2));
+            }
+        }
+        scheduler.runFor(durationMillis * Scheduler.MILLISECOND);
+        restore();
+    }
+
+    private void occupyBuffers(Machine machine) {
+        long freeBytes = random.nextLong(1, 64) << 10;
+        scheduler.printTrace("FAULT " + machine.getName() + " has " + freeBytes + " bytes of free buffers");
+        restoreActions.add(machine.occupyBuffers(freeBytes));
+    }
+
+    private void slowDownDisk(Machine machine, long syncMillis) {
+        scheduler.printTrace("FAULT syncs of " + machine.getName() + " take " + syncMillis + " ms");
+        machine.setSyncNanos(syncMillis * Scheduler.MILLISECOND);
+        restoreActions.add(() -> machine.setSyncNanos(0));
     }
 
     /** Kills a primary or reboots nodes, and returns the supplier of the progress that is still missing. */

@@ -20,8 +20,10 @@ import java.util.stream.IntStream;
 public final class Workload {
     public static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(8);
 
+    /** Created when the random faults end. Its operations are not recorded. */
+    public static final String FINAL_NAMESPACE = "final";
+
     private static final String ADMIN_HOST = "admin";
-    private static final String FINAL_NAMESPACE = "final";
     private static final long SAMPLE_INTERVAL_NANOS = 10 * Scheduler.MILLISECOND;
     private static final long PROBE_INTERVAL_NANOS = 500 * Scheduler.MILLISECOND;
 
