@@ -14,3 +14,7 @@ of a forced recovery. `force-recover` says when no key has survived.
 **Tests.** `NamespaceDeletionTest`.
 
 **Cost.** Deleting a lost group takes at least 63 s, and its successor's tokens rest on the wall clock.
+
+**The first fix waited only 63 s while the lost group's survivor was down,** and an independent tester (a model) got a second holder of
+a lock with a TTL of 180 s. The deletion now needs a survivor, or the removal of all absent members, as a forced recovery does
+(`lostGroupIsNotDeletedWhileItsOnlySurvivorIsAbsent`).

@@ -14,3 +14,6 @@ If a checkpoint has replaced some of them, the remaining suffix is compared, whi
 **Tests.** `ForcedRecoveryTest.restartedPrimaryWinsOverABackupThatHasFetchedAPartOfItsWrites`.
 
 **Cost.** A new call between nodes.
+
+**A second cause,** found by reading: the recovery ignored a survivor that only the catalog's primary could not reach. It now waits
+while any other node reaches an absent member (`recoveryWaitsForASurvivorThatOnlyTheCatalogPrimaryCannotReach`).

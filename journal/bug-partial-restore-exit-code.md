@@ -9,3 +9,6 @@ restored.
 the empty `default` of a new cluster would then silently stay empty.
 
 **Tests.** `BackupCommandsTest.partialRestoreOfAllReportsAnUnknownOutcomeAndCanContinue`.
+
+**The first fix also skipped a namespace that was being deleted,** as an independent tester (a model) found. A name is now skipped only
+if it answers a read (`namespaceThatIsBeingDeletedIsSkippedByBackupButNotByRestore`).

@@ -18,3 +18,7 @@ member could tell the two apart, and it would end fault tolerance at a restart.
 
 **Cost.** A group whose reachable members have all restarted together serves only once one of them reaches a majority of all
 nodes.
+
+**The first fix exempted the catalog.** An independent tester (a model) then had a replaced catalog create a second group of a name
+and acknowledge a deletion. An unconfirmed catalog now answers nothing and runs no workflow
+(`CatalogRecoveryTest.replacedCatalogAnswersNothingAfterARestartBehindAPartition`).

@@ -14,6 +14,6 @@ deletion of the name includes it. The new catalog keeps the old one's size if en
 
 **Rejected.** Sealing the earlier group automatically would irreversibly end a group that holds acknowledged writes.
 
-**Tests.** `CatalogRecoveryTest`. The activation of a committed group has no test.
+**Tests.** `CatalogRecoveryTest`.
 
 **Cost.** After a forced recovery of the catalog, new names and `backup --all` need every absent node to return or be removed.

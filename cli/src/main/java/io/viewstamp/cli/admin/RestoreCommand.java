@@ -4,6 +4,7 @@ import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.NamespaceNotFoundException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.Route;
@@ -40,8 +41,7 @@ public final class RestoreCommand extends TransferCommand {
             throw CommandException.ofUsage("--skip-existing needs --all");
         }
         try {
-            NavigableMap<String, Path> filesByNamespace =
-                    allNamespaces ? verifyAll(client.getAdmin()) : findSingleFile();
+            NavigableMap<String, Path> filesByNamespace = allNamespaces ? verifyAll(client) : findSingleFile();
             restoreFiles(getLongTimeoutAdmin(client), filesByNamespace);
         } catch (IOException e) {
             throw CommandException.ofFile("read", file, e);
@@ -79,7 +79,8 @@ public final class RestoreCommand extends TransferCommand {
     }
 
     /** Refuses a damaged file or an existing name before any namespace is created. */
-    private NavigableMap<String, Path> verifyAll(Admin admin) throws IOException {
+    private NavigableMap<String, Path> verifyAll(ViewstampClient client) throws IOException {
+        Admin admin = client.getAdmin();
         NavigableMap<String, Path> filesByNamespace = new TreeMap<>();
         try (DirectoryStream<Path> backups = Files.newDirectoryStream(file, "*" + FILE_SUFFIX)) {
             for (Path backup : backups) {
@@ -97,8 +98,10 @@ public final class RestoreCommand extends TransferCommand {
                 .toList();
         if (skipExisting) {
             for (String namespace : existing) {
-                filesByNamespace.remove(namespace);
-                getTerminal().printDiagnostic("skipped namespace " + namespace + ", which exists");
+                if (!isBeingDeleted(client, namespace)) {
+                    filesByNamespace.remove(namespace);
+                    getTerminal().printDiagnostic("skipped namespace " + namespace + ", which exists");
+                }
             }
         } else if (!existing.isEmpty()) {
             throw new CommandException(
@@ -106,5 +109,15 @@ public final class RestoreCommand extends TransferCommand {
                     "the namespaces " + existing + " already exist; delete them, or pass --skip-existing");
         }
         return filesByNamespace;
+    }
+
+    /** The list includes such a namespace until its name is free, and its restore waits for that. */
+    private static boolean isBeingDeleted(ViewstampClient client, String namespace) {
+        try {
+            var _ = client.getNamespace(namespace).get("any");
+            return false;
+        } catch (NamespaceNotFoundException _) {
+            return true;
+        }
     }
 }

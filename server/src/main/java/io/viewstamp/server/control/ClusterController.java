@@ -66,8 +66,9 @@ public final class ClusterController implements ControlPlane {
         this.context = new ControlContext(identity, manager, scheduler, rpc);
         GroupStarter starter = new GroupStarter(context, dataPlane);
         this.acceptor = new CatalogAcceptor(context, dataPlane);
-        this.catalogHost = new CatalogHost(context, dataPlane, starter);
-        this.suspensions = new GroupSuspensions(context, dataPlane);
+        this.suspensions = new GroupSuspensions(context, dataPlane, this::reconcileCatalogSoon);
+        this.catalogHost = new CatalogHost(context, dataPlane, starter, suspensions);
+
         this.callHandler = new CallHandler(context, dataPlane, acceptor, starter, catalogHost, suspensions);
         this.requestHandler = new RequestHandler(context, manager, acceptor, starter);
     }
@@ -101,8 +102,8 @@ public final class ClusterController implements ControlPlane {
     @Override
     public void onReplicaChanged(HostedReplica replica) {
         manager.onReplicaChanged(ReplicaAdapter.toLocalReplica(replica));
-        catalogHost.onReplicaChanged(replica);
         suspensions.onReplicaChanged(replica.groupId());
+        catalogHost.onReplicaChanged(replica);
     }
 
     @Override
@@ -133,6 +134,10 @@ public final class ClusterController implements ControlPlane {
     @Override
     public SortedMap<String, String> chooseWitnesses() {
         return WitnessSelector.chooseWitnesses(manager, context.identity().name());
+    }
+
+    private void reconcileCatalogSoon() {
+        dataPlane.schedule(0, catalogHost::reconcile);
     }
 
     private final class MessageReceiver implements NodeRpc.Receiver {
@@ -252,10 +257,9 @@ public final class ClusterController implements ControlPlane {
                 dataPlane.setRoute(Descriptors.createRoute(manager, descriptor));
             }
             if (descriptor.isCatalog()) {
-                dataPlane.schedule(0, catalogHost::reconcile);
-            } else {
-                suspensions.onGroupChanged(descriptor);
+                reconcileCatalogSoon();
             }
+            suspensions.onGroupChanged(descriptor);
         }
 
         /** Routes contain addresses, so they change when a member's address does. */

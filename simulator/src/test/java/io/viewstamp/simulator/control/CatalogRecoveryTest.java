@@ -2,7 +2,9 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FinishRestoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,44 @@ class CatalogRecoveryTest {
 
         cluster.waitUntilHealthy();
         cluster.run("n1", Requests.drain("n5"));
+    }
+
+    @Test
+    void committedGroupIsActivated() {
+        long groupId = cluster.run("n1", Requests.startRestore("orders", "n1", "n4", "n5"))
+                .getRoute()
+                .getGroupId();
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        cluster.runExpectingFailure(
+                "n3",
+                AdminRequest.newBuilder()
+                        .setTimeoutMillis(2_000)
+                        .setFinishRestore(FinishRestoreRequest.newBuilder()
+                                .setNamespace("orders")
+                                .setGroupId(groupId)),
+                FailureCode.OUTCOME_UNKNOWN);
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
+        List.of("n3", "n4", "n5").forEach(node -> cluster.getNode(node).start());
+
+        recoverCatalogAfterDiskLosses();
+
+        cluster.waitUntilHealthy("orders");
+    }
+
+    @Test
+    void replacedCatalogAnswersNothingAfterARestartBehindAPartition() {
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        cluster.run("n5", Requests.forceRecovery("_catalog"));
+
+        cluster.partition("n1", "n2");
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.resolve("n1", "orders").getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
+        cluster.runExpectingFailure("n1", Requests.list(), FailureCode.UNAVAILABLE);
+        cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.UNAVAILABLE);
     }
 
     @Test

@@ -201,4 +201,22 @@ class ForcedRecoveryTest {
 
         assertThat(cluster.getStatus("n3", "orders").getGroupId()).isEqualTo(groupId);
     }
+
+    @Test
+    void recoveryWaitsForASurvivorThatOnlyTheCatalogPrimaryCannotReach() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(8, 1);
+        cluster.run("n1", Requests.move("_catalog", "n6", "n7", "n8"));
+        cluster.run("n1", Requests.transferPrimary("_catalog", "n6"));
+        cluster.run("n1", Requests.create("orders", "n1", "n2", "n3", "n4", "n5"));
+        cluster.runForMillis(1_000);
+        List.of("n3", "n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(15_000);
+
+        cluster.network.blockLink("n1", "n6", 60 * Scheduler.SECOND);
+
+        assertThat(cluster.await(cluster.sendAdmin("n6", Requests.forceRecovery("orders")))
+                        .getFailure()
+                        .getMessage())
+                .contains("still considers n1 alive");
+    }
 }

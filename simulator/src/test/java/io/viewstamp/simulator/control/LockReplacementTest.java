@@ -3,6 +3,7 @@ package io.viewstamp.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -76,7 +77,7 @@ class LockReplacementTest {
 
         long groupId = restoreEmptyBackup();
 
-        cluster.runForMillis(70_000);
+        cluster.runForMillis(TTL_MILLIS - 5_000);
         assertThat(tryLock(groupId, "truck/%x"))
                 .as("a second holder within the TTL")
                 .isFalse();
@@ -91,6 +92,25 @@ class LockReplacementTest {
 
         cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
         assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
+    }
+
+    @Test
+    void restoreOfADeletedNamespaceUnderAnotherNameDoesNotWait() {
+        cluster.run("n1", Requests.delete("default"));
+        long groupId =
+                cluster.run("n1", Requests.startRestore("orders")).getRoute().getGroupId();
+
+        cluster.run(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setFinishRestore(FinishRestoreRequest.newBuilder()
+                                .setNamespace("orders")
+                                .setGroupId(groupId)
+                                .setSource(BackupSource.newBuilder()
+                                        .setClusterId(ScriptedCluster.CLUSTER_ID)
+                                        .setNamespace("default"))));
+
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
     }
 
     private long createNamespace() {

@@ -86,4 +86,17 @@ class NamespaceDeletionTest {
                         cluster.run("n1", Requests.create("orders")).getRoute().getGroupId(), 1_000))
                 .isGreaterThan(token);
     }
+
+    @Test
+    void lostGroupIsNotDeletedWhileItsOnlySurvivorIsAbsent() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"));
+        cluster.getNode("n6").kill();
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.runExpectingFailure(
+                        "n1", Requests.delete("orders").setTimeoutMillis(100_000), FailureCode.FAILED_PRECONDITION))
+                .contains("[n6]");
+    }
 }

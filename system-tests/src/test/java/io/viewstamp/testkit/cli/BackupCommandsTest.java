@@ -41,7 +41,7 @@ class BackupCommandsTest {
     }
 
     @Test
-    void backupOfAllSkipsANamespaceThatIsBeingDeleted() {
+    void namespaceThatIsBeingDeletedIsSkippedByBackupButNotByRestore() throws IOException {
         try (ViewstampClient client = cluster.newClientBuilder().build()) {
             cli.run("namespace create scratch").getText();
             Namespace scratch = client.getNamespace("scratch");
@@ -61,6 +61,10 @@ class BackupCommandsTest {
             assertThat(backup.error()).contains("skipped namespace scratch");
             assertThat(directory.resolve("all/default.backup")).isRegularFile();
             assertThat(directory.resolve("all/scratch.backup")).doesNotExist();
+
+Files.copy(directory.resolve("all/default.backup"), directory.resolve("all/scratch.backup"));
+CommandRunner.Outcome restore = cli.run("restore --all --skip-existing --timeout 2s " + directory.resolve("all"));
+assertThat(restore.exitCode()).as(restore.error()).isIn(3, 4);
         }
     }
 

@@ -74,7 +74,7 @@ final class NodeCommands {
                                 + Descriptors.getDisplayName(group) + " --replicas 3");
             }
         }
-        if (member.intent() == NodeIntent.ACTIVE) {
+        if (member.intent() != NodeIntent.REMOVED) {
             placement.setNodeIntent(node, NodeIntent.DRAINING, binding.getIntentVersion());
         }
         return Futures.explainFailure(

@@ -12,6 +12,7 @@ import io.viewstamp.server.control.cluster.GroupIds;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.CatalogRequest;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
+import io.viewstamp.server.control.status.GroupSuspensions;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -24,13 +25,16 @@ public final class CatalogHost {
     private final ControlContext context;
     private final LocalGroups localGroups;
     private final GroupStarter starter;
+    private final GroupSuspensions suspensions;
     private final NavigableMap<Long, ReplicaReport> reportsByGroupId = new TreeMap<>();
     private @Nullable Term term;
     private @Nullable CatalogPrimary primary;
 
     private record Term(long groupId, long epoch, long view) {}
 
-    public CatalogHost(ControlContext context, LocalGroups localGroups, GroupStarter starter) {
+    public CatalogHost(
+            ControlContext context, LocalGroups localGroups, GroupStarter starter, GroupSuspensions suspensions) {
+        this.suspensions = suspensions;
         this.context = context;
         this.localGroups = localGroups;
         this.starter = starter;
@@ -51,7 +55,7 @@ public final class CatalogHost {
         }
         deleteOtherCatalogs(catalog.groupId());
         ReplicaReport report = reportsByGroupId.get(catalog.groupId());
-        Term currentTerm = report != null && report.serving()
+        Term currentTerm = report != null && report.serving() && !suspensions.isUnconfirmed(catalog.groupId())
                 ? new Term(catalog.groupId(), report.configuration().epoch(), report.view())
                 : null;
         if (Objects.equals(currentTerm, term)) {

@@ -151,12 +151,36 @@ final class ForcedRecovery {
     private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
         return ClusterSurvey.collect(context, List.of(group.groupId())).thenCompose(survey -> {
             checkNoPrimary(group, survey);
-            return SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId()))
-                    .thenApply(rankedNodes -> selectSurvivor(group, survey, rankedNodes));
+            return checkAbsentMembers(group, survey)
+                    .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
+                    .thenApply(rankedNodes -> selectSurvivor(context, group, survey, rankedNodes));
         });
     }
 
-    private Optional<Survivor> selectSurvivor(GroupDescriptor group, ClusterSurvey survey, List<String> rankedNodes) {
+    /** Fails if another node reaches a member that did not reply to this one, because its log may be the best. */
+    private CompletableFuture<List<ClusterSurvey>> checkAbsentMembers(GroupDescriptor group, ClusterSurvey survey) {
+        List<String> observers = List.copyOf(survey.getReplies().keySet());
+        return Futures.runAll(
+                group.members().stream()
+                        .filter(member -> !survey.hasReplied(member))
+                        .toList(),
+                member -> ClusterSurvey.collect(
+                                context,
+                                observers,
+                                GossipExchange.createEmptySurvey().setSubjectNode(member))
+                        .thenApply(verdicts -> {
+                            verdicts.requireUnreachable(member);
+                            return verdicts;
+                        }));
+    }
+
+    /** Fails unless {@code survey} describes the state of a survivor, or it is certain that there is none. */
+    static void checkSurvivorsKnown(ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
+        var _ = selectSurvivor(context, group, survey, SurvivingLogs.rankNodes(survey.getReplicas(group.groupId())));
+    }
+
+    private static Optional<Survivor> selectSurvivor(
+            ControlContext context, GroupDescriptor group, ClusterSurvey survey, List<String> rankedNodes) {
         Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
         List<Survivor> survivors = new ArrayList<>();
         for (String node : rankedNodes) {
@@ -182,7 +206,7 @@ final class ForcedRecovery {
             throw new ControlException(
                     FailureCode.FAILED_PRECONDITION,
                     "no reachable node has data of namespace " + group.namespace() + ", but " + unresponsiveMembers
-                            + " may; restart one of them, or remove them all to continue with an empty namespace");
+                            + " may; restart one of them, or remove them all to continue without that data");
         }
         return survivors.stream().findFirst();
     }

@@ -109,6 +109,8 @@ final class NamespaceDeletion {
                     if (!new GroupHealth(context, context.requireGroup(group.groupId()), survey).isLost()) {
                         throw failure;
                     }
+                    // Only a survivor knows how long the locks last.
+                    ForcedRecovery.checkSurvivorsKnown(context, context.requireGroup(group.groupId()), survey);
                     return survey;
                 });
     }

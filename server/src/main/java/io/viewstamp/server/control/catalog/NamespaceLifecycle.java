@@ -136,14 +136,20 @@ final class NamespaceLifecycle {
         }
         // A deletion has waited for the leaders of all earlier groups of this name in this cluster, and for no others.
         BackupSource source = request.getSource();
-        boolean isSourceSealed = record.getSealedRevision() > 0
-                && !record.getSealEstimated()
-                && source.getClusterId() == context.directory().getClusterId()
-                && source.getNamespace().equals(entry.namespace());
-        long grantDelayMillis = isSourceSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis());
-        return awaitLocksAtInitialLevel(entry, grantDelayMillis)
-                .thenCompose(_ -> commitActive(
-                        entry, computeStartRevision(entry, request.getBackupRevision()), grantDelayMillis));
+        CompletableFuture<Boolean> sourceSealed =
+                source.getClusterId() != context.directory().getClusterId() || record.getSealEstimated()
+                        ? completedFuture(false)
+                        : store.read(source.getNamespace())
+                                .thenApply(Entry::record)
+                                .thenApply(sourceRecord -> !sourceRecord.hasActive()
+                                        && sourceRecord.getSealedRevision() > 0
+                                        && !sourceRecord.getSealEstimated());
+        return sourceSealed.thenCompose(isSealed -> {
+            long grantDelayMillis = isSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis());
+            return awaitLocksAtInitialLevel(entry, grantDelayMillis)
+                    .thenCompose(_ -> commitActive(
+                            entry, computeStartRevision(entry, request.getBackupRevision()), grantDelayMillis));
+        });
     }
 
     /** A group of feature level 1 accepts locks during its grant delay, so it must not be activated before that ends. */

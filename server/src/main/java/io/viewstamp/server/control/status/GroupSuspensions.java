@@ -19,7 +19,8 @@ import java.util.TreeSet;
  *
  * <p>A forced recovery can replace a group while its majority is down, and that majority can restart behind a partition.
  * So a replica is <em>unconfirmed</em> until this process has merged the gossip state of a confirmed member of its group, or
- * that of a majority of all nodes. Replication and the control plane's requests are not affected.
+ * that of a majority of all nodes. Replication and the control plane's requests to the group are not affected, but an
+ * unconfirmed replica of the catalog runs no workflow and answers no look-up.
  */
 public final class GroupSuspensions {
     private static final long POLL_INTERVAL_MILLIS = 50;
@@ -28,6 +29,7 @@ public final class GroupSuspensions {
 
     private final ControlContext context;
     private final DataPlane dataPlane;
+    private final Runnable onCatalogConfirmed;
     private final Set<Long> localGroupIds = new HashSet<>();
     private final Set<Long> unconfirmedGroupIds = new TreeSet<>();
     private final Set<String> repliedNodes = new HashSet<>();
@@ -36,7 +38,8 @@ public final class GroupSuspensions {
     private boolean majorityReplied;
     private boolean polling;
 
-    public GroupSuspensions(ControlContext context, DataPlane dataPlane) {
+    public GroupSuspensions(ControlContext context, DataPlane dataPlane, Runnable onCatalogConfirmed) {
+        this.onCatalogConfirmed = onCatalogConfirmed;
         this.context = context;
         this.dataPlane = dataPlane;
         repliedNodes.add(context.identity().name());
@@ -44,9 +47,7 @@ public final class GroupSuspensions {
 
     /** A survey can report a replica before {@link #onReplicaChanged} has. */
     public boolean isUnconfirmed(long groupId) {
-        return !majorityReplied
-                && !ControlPlane.isCatalogGroup(groupId)
-                && (unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId));
+        return !majorityReplied && (unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId));
     }
 
     /** A group that this process creates has no earlier history. */
@@ -56,7 +57,7 @@ public final class GroupSuspensions {
 
     public void onReplicaChanged(long groupId) {
         GroupDescriptor group = context.directory().findDescriptor(groupId);
-        if (ControlPlane.isCatalogGroup(groupId) || (group != null && group.deleted()) || !localGroupIds.add(groupId)) {
+        if ((group != null && group.deleted()) || !localGroupIds.add(groupId)) {
             return;
         }
         if (!majorityReplied) {
@@ -142,6 +143,9 @@ public final class GroupSuspensions {
     private void confirmGroup(long groupId) {
         if (unconfirmedGroupIds.remove(groupId)) {
             updateSuspension(groupId);
+            if (ControlPlane.isCatalogGroup(groupId)) {
+                onCatalogConfirmed.run();
+            }
         }
     }
 
