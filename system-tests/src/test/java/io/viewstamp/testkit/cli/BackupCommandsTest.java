@@ -62,9 +62,10 @@ class BackupCommandsTest {
             assertThat(directory.resolve("all/default.backup")).isRegularFile();
             assertThat(directory.resolve("all/scratch.backup")).doesNotExist();
 
-Files.copy(directory.resolve("all/default.backup"), directory.resolve("all/scratch.backup"));
-CommandRunner.Outcome restore = cli.run("restore --all --skip-existing --timeout 2s " + directory.resolve("all"));
-assertThat(restore.exitCode()).as(restore.error()).isIn(3, 4);
+            Files.copy(directory.resolve("all/default.backup"), directory.resolve("all/scratch.backup"));
+            CommandRunner.Outcome restore =
+                    cli.run("restore --all --skip-existing --timeout 2s " + directory.resolve("all"));
+            assertThat(restore.exitCode()).as(restore.error()).isIn(3, 4);
         }
     }
 
