@@ -114,6 +114,12 @@ class MonitoringTest {
                 series + " to be " + expected, TIMEOUT, () -> scrapeSeries(node).get(series) == expected);
     }
 
+    /** Gossip and the replicas detect a fault independently, so one metric does not imply another. */
+    private static void waitForPositiveValue(LocalNode node, String series) {
+        Polling.waitUntil(
+                series + " to be positive", TIMEOUT, () -> scrapeSeries(node).get(series) > 0);
+    }
+
     @Test
     void everyMetricOfTheExampleAlertsExists() throws IOException {
         List<String> selectors = Pattern.compile("\\b(viewstamp|jvm|process)_\\w+(\\{code=\"\\w+\"})?")
@@ -315,17 +321,16 @@ class MonitoringTest {
         cluster.getClient().getNamespace("default").put("during", "outage");
         waitForValue(survivor, "viewstamp_nodes{state=\"dead\"}", 1);
         waitForReadiness(survivor, 200);
-        assertThat(scrapeSeries(survivor).get("viewstamp_view_changes_total")).isPositive();
-        assertThat(scrapeSeries(survivor).get("viewstamp_groups_degraded")).isPositive();
+        waitForPositiveValue(survivor, "viewstamp_view_changes_total");
+        waitForPositiveValue(survivor, "viewstamp_groups_degraded");
         assertThat(getPath(survivor, "/").body()).contains("Node " + first.getName() + " is dead", "degraded");
 
         second.kill();
         waitForValue(survivor, "viewstamp_primaries", 0);
         waitForReadiness(survivor, 503);
         assertThat(getPath(survivor, "/live").status()).isEqualTo(200);
-        assertThat(scrapeSeries(survivor).get("viewstamp_groups_not_serving")).isPositive();
-        assertThat(scrapeSeries(survivor).get("viewstamp_groups_without_majority"))
-                .isPositive();
+        waitForPositiveValue(survivor, "viewstamp_groups_not_serving");
+        waitForPositiveValue(survivor, "viewstamp_groups_without_majority");
         assertThat(getPath(survivor, "/").body())
                 .contains("not ready: its replica of", "Not serving:", "force-recover");
 
@@ -335,7 +340,7 @@ class MonitoringTest {
         assertThat(getPath(first, "/ready").status()).isEqualTo(503);
         second.start();
         cluster.getNodes().forEach(node -> waitForReadiness(node, 200));
-        assertThat(scrapeSeries(first).get("viewstamp_recoveries_total")).isPositive();
+        waitForPositiveValue(first, "viewstamp_recoveries_total");
         waitForValue(survivor, "viewstamp_groups_not_serving", 0);
         cluster.waitUntilHealthy();
     }
