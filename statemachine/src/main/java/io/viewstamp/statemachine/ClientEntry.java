@@ -27,6 +27,9 @@ final class ClientEntry {
     /** The results are those of the consecutive request numbers below this one. */
     long nextRequestNumber = 1;
 
+    /** How long the client may retry a request, or 0 if no entry has said so; see {@link ResultEvictor}. */
+    long timeoutMillis;
+
     /** A ring by request number: the revision of a put, the negated one of a compare-and-set, or 0 for any other result. */
     private long[] revisions = new long[MIN_CAPACITY];
 

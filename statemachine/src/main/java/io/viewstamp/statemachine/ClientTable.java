@@ -56,6 +56,18 @@ final class ClientTable {
         return clients.containsKey(clientId);
     }
 
+    long getTimeoutMillis(long clientId) {
+        ClientEntry client = clients.get(clientId);
+        return client == null ? 0 : client.timeoutMillis;
+    }
+
+    void extendTimeout(long clientId, long timeoutMillis) {
+        ClientEntry client = timeoutMillis == 0 ? null : clients.get(clientId);
+        if (client != null) {
+            client.timeoutMillis = Math.max(client.timeoutMillis, timeoutMillis);
+        }
+    }
+
     void unregister(long clientId) {
         ClientEntry client = clients.remove(clientId);
         if (client != null) {
@@ -134,6 +146,7 @@ final class ClientTable {
     void captureState(SnapshotHeader.Builder header) {
         clients.forEach((id, client) -> header.addClients(ClientState.newBuilder()
                 .setId(id)
+                .setTimeoutMillis(client.timeoutMillis)
                 .setLowestPendingNumber(client.lowestPendingNumber)
                 .setNextRequestNumber(client.nextRequestNumber)
                 .addAllResults(LongStream.range(client.getFirstResultNumber(), client.nextRequestNumber)
@@ -144,6 +157,7 @@ final class ClientTable {
     void restoreState(SnapshotHeader header) {
         for (ClientState state : header.getClientsList()) {
             ClientEntry client = new ClientEntry();
+            client.timeoutMillis = state.getTimeoutMillis();
             client.lowestPendingNumber = state.getLowestPendingNumber();
             client.nextRequestNumber = state.getNextRequestNumber() - state.getResultsCount();
             state.getResultsList().forEach(result -> resultBytes += client.addEncodedResult(result));

@@ -260,6 +260,7 @@ final class NamespaceState {
         if (isLifecycleCommand || write.getClientId() == 0) {
             return executeAtomically(opNumber, entry);
         }
+        clients.extendTimeout(write.getClientId(), entry.getClientTimeoutMillis());
         Response result =
                 clients.findResult(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());
         if (result == null) {
