@@ -7,12 +7,17 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/2 round trips to the client of one connection, with one PING in flight. */
 final class ClientPings extends Http2FrameListenerDecorator {
     /** Differs from the payloads of gRPC's own pings. */
     private static final long PAYLOAD = 0x7669657773746D70L;
+
+    private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
+            "the call was not applied, because its client acknowledged no HTTP/2 PING within timeout_millis="
+                    + Keyspace.TIMEOUT.toMillis());
 
     private final Http2ConnectionHandler handler;
     private final ChannelHandlerContext context;
@@ -37,14 +42,22 @@ final class ClientPings extends Http2FrameListenerDecorator {
         }
     }
 
-    /** Completes once every frame that the client had sent by now has been handled. */
+    /** Completes once every frame that the client had sent by now has been handled, or fails after {@link Keyspace#TIMEOUT}. */
     CompletableFuture<Boolean> startRoundTrip() {
         CompletableFuture<Boolean> ping = nextPing == null ? new CompletableFuture<>() : nextPing;
         nextPing = ping;
         if (sentPing == null) {
             sendNextPing();
         }
-        return ping;
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        var timer = context.executor()
+                .schedule(
+                        () -> result.completeExceptionally(TIMED_OUT.asRuntimeException()),
+                        Keyspace.TIMEOUT.toMillis(),
+                        TimeUnit.MILLISECONDS);
+        Futures.onCompletion(ping, result::complete, result::completeExceptionally);
+        var _ = result.whenComplete((_, _) -> timer.cancel(false));
+        return result;
     }
 
     private void sendNextPing() {

@@ -62,19 +62,20 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                         .setKey(QueueCalls.getCandidateKey(name, lease))
                         .setValue(value)
                         .setSessionId(lease),
-                0);
+                Compare.newBuilder().setModRevision(0));
     }
 
     /**
      * A repeated call keeps its position, but rewrites the key, so that the failed call cannot withdraw it. Only a version that
-     * existed while this call was open is rewritten, or a delayed call would withdraw the key of its own repetition.
+     * existed while this call was open is rewritten, or a delayed call would withdraw the key of its own repetition. After a
+     * second conflict any version of that key is rewritten, so that frequent writes cannot hold the call up.
      */
-    private void writeCandidate(PutRequest.Builder put, long expectedModRevision) {
+    private void writeCandidate(PutRequest.Builder put, Compare.Builder condition) {
         TxnRequest.Builder txn = TxnRequest.newBuilder()
-                .addCompares(Compare.newBuilder().setKey(put.getKey()).setModRevision(expectedModRevision))
+                .addCompares(condition.setKey(put.getKey()))
                 .addSuccess(TxnOperation.newBuilder().setPut(put))
-                .addSuccess(selectKey(put.getKey()))
-                .addFailure(selectKey(put.getKey()));
+                .addSuccess(QueueCalls.selectKey(put.getKey()))
+                .addFailure(QueueCalls.selectKey(put.getKey()));
         CompletableFuture<CommandResult> write =
                 keyspace.execute(Command.newBuilder().setTxn(txn));
         call.retainRequestUntil(write);
@@ -87,9 +88,11 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                             .getRange()
                             .getKeyValuesList();
                     if (!result.getTxn().getSucceeded()) {
-                        long modRevision =
-                                stored.isEmpty() ? 0 : stored.getFirst().getModRevision();
-                        continueWith(call.confirmNotCancelled(), _ -> writeCandidate(put, modRevision));
+                        KeyValue current = stored.isEmpty() ? KeyValue.getDefaultInstance() : stored.getFirst();
+                        Compare.Builder next = condition.getModRevision() == 0
+                                ? Compare.newBuilder().setModRevision(current.getModRevision())
+                                : Compare.newBuilder().setCreateRevision(current.getCreateRevision());
+                        continueWith(call.confirmNotCancelled(), _ -> writeCandidate(put, next));
                         return;
                     }
                     candidate = stored.getFirst();
@@ -170,11 +173,6 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 LOG.debug("a candidate may stay queued until lease={} ends", lease, error);
             }
         });
-    }
-
-    private static TxnOperation.Builder selectKey(ByteString key) {
-        return TxnOperation.newBuilder()
-                .setRange(RangeRequest.newBuilder().setKey(key).setKeysOnly(true));
     }
 
     private static WatchRequest.Builder selectDeletion(KeyValue keyValue, long readRevision) {

@@ -25,7 +25,8 @@ import java.util.function.Predicate;
 /**
  * A call that releases a lock. It can arrive after its client has given it up and has locked again under the same key, and
  * nothing in the request tells the two acquisitions apart. So this class reads the lock, confirms that the client still waits
- * for the call, and releases only the acquisition that it has read.
+ * for the call, and releases only the acquisition that it has read. If the key is written meanwhile, it confirms once more and
+ * then ignores further writes, which could otherwise prevent the deletion forever.
  */
 final class ReleaseCall {
     /** A random lease id has more digits. The bound keeps the deletion of keys such as jobs/12 from needing a read. */
@@ -84,14 +85,18 @@ final class ReleaseCall {
         TxnRequest.Builder guarded =
                 TxnRequest.newBuilder().addSuccess(TxnOperation.newBuilder().setTxn(NativeRequests.toTxn(request)));
         TxnRequest.Builder reads = TxnRequest.newBuilder();
-        keys.forEach(
-                key -> reads.addSuccessBuilder().getRangeBuilder().setKey(key).setKeysOnly(true));
+        keys.forEach(key -> reads.addSuccess(QueueCalls.selectKey(key)));
         return keyspace.read(Request.newBuilder().setReadTxn(reads))
                 .thenCompose(response -> {
                     for (int index = 0; index < keys.size(); index++) {
-                        guarded.addCompares(requireSameAcquisition(
-                                keys.get(index),
-                                response.getReadTxn().getResults(index).getRange()));
+                        RangeResponse range =
+                                response.getReadTxn().getResults(index).getRange();
+                        guarded.addComparesBuilder()
+                                .setKey(keys.get(index))
+                                .setModRevision(
+                                        range.getKeyValuesCount() == 0
+                                                ? 0
+                                                : range.getKeyValues(0).getModRevision());
                     }
                     return executeIfAwaited(Command.newBuilder().setTxn(guarded));
                 })
@@ -99,7 +104,7 @@ final class ReleaseCall {
                 .thenCompose(result -> result.getSucceeded()
                         ? CompletableFuture.completedFuture(EtcdResponses.toTxn(
                                 result.getResults(0).getTxn(), keyspace.createHeader(result.getRevision())))
-                        : executeTxn(request));
+                        : call.confirmNotCancelled().thenCompose(_ -> KeyCalls.executeTxn(keyspace, request)));
     }
 
     /** Returns nothing for a nested or large transaction, which could not be enclosed in another. */
@@ -153,24 +158,37 @@ final class ReleaseCall {
                     if (range.getKeyValuesCount() == 0 || !isAddressed.test(range.getKeyValues(0))) {
                         return createResponse(DeleteRangeResponse.getDefaultInstance(), range.getRevision());
                     }
-                    TxnRequest.Builder txn = TxnRequest.newBuilder()
-                            .addCompares(requireSameAcquisition(request.getKey(), range))
-                            .addSuccess(TxnOperation.newBuilder().setDeleteRange(deletion));
-                    return executeIfAwaited(Command.newBuilder().setTxn(txn))
-                            .thenApply(CommandResult::getTxn)
-                            .thenCompose(result -> result.getSucceeded()
-                                    ? createResponse(result.getResults(0).getDeleteRange(), result.getRevision())
-                                    : deleteCandidate(request, isAddressed));
+                    KeyValue candidate = range.getKeyValues(0);
+                    return deleteIf(
+                            deletion, candidate, Compare.newBuilder().setModRevision(candidate.getModRevision()));
                 });
     }
 
-    private static Compare.Builder requireSameAcquisition(ByteString key, RangeResponse read) {
-        KeyValue candidate = read.getKeyValuesCount() == 0 ? KeyValue.getDefaultInstance() : read.getKeyValues(0);
-        Compare.Builder compare = Compare.newBuilder().setKey(key);
-        // A key without a lease is not a lock, and frequent writes to it must not keep it from being deleted.
-        return candidate.getSessionId() == 0
-                ? compare.setCreateRevision(candidate.getCreateRevision())
-                : compare.setModRevision(candidate.getModRevision());
+    private CompletableFuture<Etcd.DeleteRangeResponse> deleteIf(
+            DeleteRangeRequest.Builder deletion, KeyValue candidate, Compare.Builder condition) {
+        Command.Builder command = Command.newBuilder()
+                .setTxn(TxnRequest.newBuilder()
+                        .addCompares(condition.setKey(candidate.getKey()))
+                        .addSuccess(TxnOperation.newBuilder().setDeleteRange(deletion))
+                        .addFailure(QueueCalls.selectKey(candidate.getKey())));
+        return (QueueCalls.isCandidate(candidate) ? executeIfAwaited(command) : keyspace.execute(command))
+                .thenApply(CommandResult::getTxn)
+                .thenCompose(result -> {
+                    if (result.getSucceeded()) {
+                        return createResponse(result.getResults(0).getDeleteRange(), result.getRevision());
+                    }
+                    List<KeyValue> stored = result.getResults(0).getRange().getKeyValuesList();
+                    long createRevision =
+                            stored.isEmpty() ? 0 : stored.getFirst().getCreateRevision();
+                    if (createRevision == candidate.getCreateRevision()) {
+                        return deleteIf(
+                                deletion, candidate, Compare.newBuilder().setCreateRevision(createRevision));
+                    }
+                    // Another call has deleted the key. This one takes effect at the last revision without it.
+                    return createResponse(
+                            DeleteRangeResponse.getDefaultInstance(),
+                            stored.isEmpty() ? result.getRevision() : createRevision - 1);
+                });
     }
 
     private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command) {

@@ -362,6 +362,98 @@ class EtcdFaultTest {
     }
 
     @Test
+    @ExpectedFailure("an etcd Unlock that is abandoned without a deadline can release the lock after a repeated Lock")
+    void abandonedReleaseKeepsTheAcquisitionOfARepeatedLock() {
+        Etcd.LockRequest lock = createLockRequest();
+        Etcd.UnlockRequest unlock = Etcd.UnlockRequest.newBuilder()
+                .setKey(client.call(EtcdMethods.LOCK, lock).getKey())
+                .build();
+        try (EtcdClient other = connectToOtherNode()) {
+            backup.pause();
+            CompletableFuture<Etcd.HeaderResponse> abandoned = client.callAsync(EtcdMethods.UNLOCK, unlock);
+            ByteString key = other.call(EtcdMethods.LOCK, lock).getKey();
+            backup.resume();
+            abandoned.join();
+
+            assertThat(keys.get(key)).isPresent();
+        }
+    }
+
+    @Test
+    void frequentWritesOfALockKeyHoldUpNoCall() {
+        Etcd.CampaignRequest campaign = Etcd.CampaignRequest.newBuilder()
+                .setName(copyFromUtf8("election"))
+                .setLease(client.grantLease(600))
+                .build();
+        Etcd.LeaderKey leader = client.call(EtcdMethods.CAMPAIGN, campaign).getLeader();
+        Etcd.DeleteRangeRequest deletion =
+                Etcd.DeleteRangeRequest.newBuilder().setKey(leader.getKey()).build();
+        Runnable writeKey = () -> client.call(
+                EtcdMethods.PUT,
+                Etcd.PutRequest.newBuilder()
+                        .setKey(leader.getKey())
+                        .setLease(leader.getLease())
+                        .build());
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    writeKey.run();
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            assertThat(distant.call(EtcdMethods.CAMPAIGN, campaign).getLeader()).isEqualTo(leader);
+
+            distant.call(
+                    EtcdMethods.RESIGN,
+                    Etcd.ResignRequest.newBuilder().setLeader(leader).build());
+            assertThat(keys.get(leader.getKey())).isEmpty();
+
+            writeKey.run();
+            assertThat(distant.call(EtcdMethods.DELETE_RANGE, deletion).getDeleted())
+                    .isOne();
+
+            writeKey.run();
+            distant.call(
+                    EtcdMethods.TXN,
+                    Etcd.TxnRequest.newBuilder()
+                            .addSuccess(Etcd.RequestOp.newBuilder().setDeleteRange(deletion))
+                            .build());
+            assertThat(keys.get(leader.getKey())).isEmpty();
+        }
+    }
+
+    @Test
+    void deletionKeepsAnAcquisitionThatBeganDuringItsCall() {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    keys.delete(key);
+                    client.call(EtcdMethods.LOCK, lock);
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            Etcd.DeleteRangeResponse response = distant.call(
+                    EtcdMethods.DELETE_RANGE,
+                    Etcd.DeleteRangeRequest.newBuilder().setKey(key).build());
+
+            assertThat(response.getDeleted()).isZero();
+            assertThat(keys.get(key).orElseThrow().createRevision())
+                    .isEqualTo(response.getHeader().getRevision() + 1);
+        }
+    }
+
+    @Test
+    void unlockFailsWithoutEffectIfItsClientAcknowledgesNoPing() {
+        ByteString key = client.call(EtcdMethods.LOCK, createLockRequest()).getKey();
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> false);
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            assertThatThrownBy(() -> distant.call(
+                            EtcdMethods.UNLOCK,
+                            Etcd.UnlockRequest.newBuilder().setKey(key).build()))
+                    .hasMessageContainingAll("UNAVAILABLE", "PING");
+            assertThat(keys.get(key)).isPresent();
+        }
+    }
+
+    @Test
     @ExpectedFailure("npm's etcd3 repeats a write after a broken connection")
     void putOfTheNodeClientAppliesOnceAcrossABrokenConnection() {
         Programs.requireNode();
