@@ -7,7 +7,7 @@
 **Cause.** The release timeout of a queued shard counted from the start of the callback ahead of it.
 
 **Fix.** A grant is given up only once its own callback has started. If a callback never returns, three properties conflict: one callback at a time, no move
-before `onReleased`, and no shard kept for ever. The first yields, because only the second protects against two owners. After twice the release timeout, and at least 5 s beyond it,
+before `onReleased`, and no shard kept for ever. The first yields, because only the second protects against two owners. After twice the release timeout, and at least 15 s beyond it,
 `ShardCallbackQueue` continues on another thread, still in order. If a second callback blocks too, the rest start at once; 2,000 shards would otherwise
 take 16 hours. Callbacks that the application's executor has not started by then run on the shared pool.
 A first version did so after one timeout, and a random load then showed thousands of overlaps among callbacks that were only slow.

@@ -5,9 +5,9 @@ package io.viewstamp.client;
  *
  * <p>The calls for one shard alternate and never overlap. Within a client that also holds across memberships and
  * sessions that have the same listener or the same worker name. Calls for different shards run in parallel if the set
- * was joined with {@link ShardOptions}, and otherwise one at a time. Only a call that has delayed another shard's
- * release for twice the release timeout, and 5 s beyond it, is not waited for: that release then runs beside it, so that no shard moves
- * before the listener has been told.
+ * was joined with {@link ShardOptions}, and otherwise one at a time. Only a call that hangs is not waited for: once it has
+ * delayed another shard's release for twice the release timeout, and at least 15 s beyond it, that release runs beside it. Pauses of the
+ * process do not count. {@link ShardOptions#withForcedRelease} turns this exception off.
  */
 public interface ShardListener {
     /** Starts work on {@code shard}. If it throws, {@code onReleased} follows and the shard is given up. */

@@ -63,8 +63,8 @@ public final class ShardOptions {
     }
 
     /**
-     * Sets whether a shard moves at the release timeout although its callback still runs. Turn it off only for a listener
-     * that ends the work itself at a timeout; the set then merely reports the shard as stuck. Default: true.
+     * Sets whether a shard moves at the release timeout although its callback still runs, and whether serial releases bypass a callback
+     * that hangs. Otherwise such a callback keeps those shards, which the set reports as stuck. Default: true.
      */
     public ShardOptions withForcedRelease(boolean forced) {
         return copyWith(copy -> copy.forcedRelease = forced);

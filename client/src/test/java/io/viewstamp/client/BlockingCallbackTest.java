@@ -149,6 +149,70 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
                 .containsSubsequence("released 1", "released 2", "resigned s/2");
     }
 
+    /** Blocks the release of shard 0, and queues that of shard 1 behind it. */
+    private void queueBehindBlockedRelease(ShardOptions options) {
+        blockCallbacks("released 0");
+        acquireShards(options, 2);
+        requestReleases(0);
+        waitForEvent("released 0");
+        requestReleases(1);
+    }
+
+    private boolean hasSecondReleaseStarted() {
+        return events.contains("released 1") || events.contains("lost 1");
+    }
+
+    /** A slow machine can only hide a wrong start, and cannot fail this check. */
+    private void assertSecondReleaseWaits() throws InterruptedException {
+        Thread.sleep(200);
+        assertThat(hasSecondReleaseStarted()).as("events=%s", events).isFalse();
+    }
+
+    @Test
+    void pauseOfTheProcessDoesNotCountAsAHungCallback() throws InterruptedException {
+        queueBehindBlockedRelease(SERIAL);
+        loop.pauseMillis(3 * RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/0");
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        assertSecondReleaseWaits();
+
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+        waitUntil(this::hasSecondReleaseStarted);
+    }
+
+    @Test
+    void repeatedPausesDoNotHideAHungCallback() {
+        queueBehindBlockedRelease(SERIAL);
+        for (int pauseCount = 0; pauseCount < 20; pauseCount++) {
+            loop.pauseMillis(2000);
+            loop.advanceMillis(RELEASE_TIMEOUT_MILLIS / 10);
+        }
+        waitUntil(this::hasSecondReleaseStarted);
+    }
+
+    @Test
+    void callbackThatWaitsForTheTimeoutOfACallStaysSerial() throws InterruptedException {
+        queueBehindBlockedRelease(SERIAL.withReleaseTimeout(Duration.ofSeconds(4)));
+        loop.advanceMillis(4000);
+        waitForEvent("resigned s/0");
+        loop.advanceMillis(10_000);
+        assertSecondReleaseWaits();
+
+        unblockCallbacks();
+        waitForEvent("resigned s/1");
+    }
+
+    @Test
+    void withoutForcedReleaseCallbacksAreAlwaysSerial() throws InterruptedException {
+        queueBehindBlockedRelease(SERIAL.withForcedRelease(false));
+        loop.advanceMillis(10 * RELEASE_TIMEOUT_MILLIS);
+        assertSecondReleaseWaits();
+        assertThat(a.takeWrites()).isEmpty();
+
+        unblockCallbacks();
+        waitForEvent("resigned s/1");
+    }
+
     @Test
     void listenerThatBlocksInEveryReleaseKeepsNoShard() {
         blockCallbacks("released");

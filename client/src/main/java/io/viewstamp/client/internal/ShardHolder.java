@@ -36,7 +36,11 @@ final class ShardHolder implements DefaultLeadership.Holder {
 
     private static final ThreadLocal<@Nullable DefaultShardMembership> CALLBACK_MEMBERSHIP = new ThreadLocal<>();
 
-    private static final long MIN_BYPASS_MARGIN_NANOS = 5 * Durations.SECOND_NANOS;
+    /** Exceeds the default timeout of a call, for which a callback's last write blocks in an outage. */
+    private static final long MIN_BYPASS_MARGIN_NANOS = 15 * Durations.SECOND_NANOS;
+
+    /** Also the most that one pause of the process adds to {@link #blockedNanos}. */
+    private static final long CHECK_INTERVAL_NANOS = Durations.SECOND_NANOS;
 
     private final DefaultShardMembership membership;
     private final ClientContext context;
@@ -62,6 +66,10 @@ final class ShardHolder implements DefaultLeadership.Holder {
     private volatile ShardCallbackQueue.@Nullable Task latestTask;
 
     private long lossNanos;
+    private long lastCheckNanos;
+
+    /** How long the process has run while the release was queued and no callback of the listener started. */
+    private long blockedNanos;
 
     ShardHolder(DefaultShardMembership membership, int shard, long token) {
         this.membership = membership;
@@ -152,7 +160,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
     public void onLoss() {
         if (phase.updateAndGet(current -> current == Phase.ACQUIRED ? current : Phase.CANCELLED) == Phase.ACQUIRED) {
             lossNanos = context.getNowNanos();
-            releaseAlarm.wakeAt(lossNanos + getReleaseTimeoutNanos());
+            releaseAlarm.wakeAt(lossNanos + Math.min(CHECK_INTERVAL_NANOS, getReleaseTimeoutNanos()));
         } else {
             context.runOnLoop(ownership::finishWork);
         }
@@ -244,18 +252,19 @@ final class ShardHolder implements DefaultLeadership.Holder {
      */
     private void checkReleaseTimeout() {
         long nowNanos = context.getNowNanos();
+        long startNanos;
         // A callback that starts now either gets the whole timeout, or learns that the grant is given up.
         synchronized (this) {
-            long startNanos = Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos);
             ShardCallbackQueue.Task task = Objects.requireNonNull(latestTask);
             boolean hasStarted = listenerState.callbacks.hasStarted(task);
-            long deadlineNanos = Math.max(Math.max(lossNanos, task.startNanos), startNanos)
-                    + (hasStarted ? getReleaseTimeoutNanos() : getBypassTimeoutNanos());
-            if (nowNanos < deadlineNanos) {
-                releaseAlarm.wakeAt(Math.min(deadlineNanos, nowNanos + getReleaseTimeoutNanos()));
-                return;
-            }
+            startNanos = Math.max(
+                    Math.max(lossNanos, task.startNanos),
+                    Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos));
             if (hasStarted) {
+                if (nowNanos < startNanos + getReleaseTimeoutNanos()) {
+                    releaseAlarm.wakeAt(startNanos + getReleaseTimeoutNanos());
+                    return;
+                }
                 if (!membership.getOptions().hasForcedRelease()) {
                     return;
                 }
@@ -264,6 +273,23 @@ final class ShardHolder implements DefaultLeadership.Holder {
         }
         if (fault == SHARD_RESIGN_REASON_RELEASE_TIMED_OUT) {
             giveUpGrant();
+        } else if (!isSerial || membership.getOptions().hasForcedRelease()) {
+            checkBypassTimeout(startNanos, nowNanos);
+        }
+    }
+
+    /** Omits pauses of the process, during which the callback ahead of this release could not return. */
+    private void checkBypassTimeout(long startNanos, long nowNanos) {
+        if (startNanos > lastCheckNanos) {
+            blockedNanos = 0;
+        }
+        blockedNanos = Math.min(
+                nowNanos - startNanos, blockedNanos + Math.min(CHECK_INTERVAL_NANOS, nowNanos - lastCheckNanos));
+        lastCheckNanos = nowNanos;
+        long remainingNanos = getBypassTimeoutNanos() - blockedNanos;
+        releaseAlarm.wakeAt(nowNanos + Math.min(CHECK_INTERVAL_NANOS, getReleaseTimeoutNanos()));
+        if (remainingNanos > 0) {
+            releaseAlarm.wakeAt(nowNanos + remainingNanos);
             return;
         }
         LoggerFactory.getLogger(ShardHolder.class)
@@ -272,7 +298,6 @@ final class ShardHolder implements DefaultLeadership.Holder {
                         ownership,
                         membership.getOptions().getReleaseTimeout());
         listenerState.lastCallbackStartNanos = nowNanos;
-        releaseAlarm.wakeAt(nowNanos + getReleaseTimeoutNanos());
         failQueuedAcquisitions();
         listenerState.callbacks.bypassBlockedTask();
     }
