@@ -24,7 +24,7 @@ public interface Namespace extends KeyValueStore {
     /** Returns a view whose get, getRange and list read at {@code revision}; 0 is the current revision. */
     Namespace atRevision(long revision);
 
-    /** Returns the protocol-level API, with this view's timeout. */
+    /** Returns the protocol-level API, with this view's timeout and fence. Its messages name their own session and revision. */
     RawNamespace getRaw();
 
     /** Opens a session that the client renews until it is closed. */

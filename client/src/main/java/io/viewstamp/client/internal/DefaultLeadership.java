@@ -104,10 +104,8 @@ final class DefaultLeadership implements Leadership {
                         .setValue(value))
                 .build();
         return session.getNamespace()
-                .write(
-                        command,
-                        session.getGroupId(),
-                        response -> response.getWrite().getRevision());
+                .withPinnedGroup(session.getGroupId())
+                .write(command, response -> response.getWrite().getRevision());
     }
 
     @Override

@@ -30,7 +30,6 @@ import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Empty;
-import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.GetLeaderRequest;
 import io.viewstamp.protocol.GetShardSetRequest;
 import io.viewstamp.protocol.LeaderInfo;
@@ -64,23 +63,17 @@ final class DefaultNamespace implements Namespace {
 
     private final DefaultRawNamespace raw;
     private final SessionKeeper sessionKeeper;
-    private final @Nullable Fence fence;
     private final @Nullable DefaultSession session;
     private final long revision;
 
     DefaultNamespace(DefaultRawNamespace raw, SessionKeeper sessionKeeper) {
-        this(raw, sessionKeeper, null, null, 0);
+        this(raw, sessionKeeper, null, 0);
     }
 
     private DefaultNamespace(
-            DefaultRawNamespace raw,
-            SessionKeeper sessionKeeper,
-            @Nullable Fence fence,
-            @Nullable DefaultSession session,
-            long revision) {
+            DefaultRawNamespace raw, SessionKeeper sessionKeeper, @Nullable DefaultSession session, long revision) {
         this.raw = raw;
         this.sessionKeeper = sessionKeeper;
-        this.fence = fence;
         this.session = session;
         this.revision = revision;
     }
@@ -102,23 +95,18 @@ final class DefaultNamespace implements Namespace {
     @Override
     public Namespace withTimeout(Duration timeout) {
         long timeoutNanos = Durations.toPositiveNanos("timeout", timeout);
-        return new DefaultNamespace(
-                new DefaultRawNamespace(raw.getContext(), raw.getChannel(), timeoutNanos),
-                sessionKeeper,
-                fence,
-                session,
-                revision);
+        return new DefaultNamespace(raw.withTimeoutNanos(timeoutNanos), sessionKeeper, session, revision);
     }
 
     @Override
     public Namespace withFence(FencingToken token) {
-        return new DefaultNamespace(raw, sessionKeeper, token.toFence(), session, revision);
+        return new DefaultNamespace(raw.withFence(token.toFence()), sessionKeeper, session, revision);
     }
 
     @Override
     public Namespace withSession(Session newSession) {
         if (newSession instanceof DefaultSession owned && owned.getKeeper() == sessionKeeper) {
-            return new DefaultNamespace(raw, sessionKeeper, fence, owned, revision);
+            return new DefaultNamespace(raw.withPinnedGroup(owned.getGroupId()), sessionKeeper, owned, revision);
         }
         throw new IllegalArgumentException(
                 "session " + newSession.getId() + " was not opened by this client in namespace '" + getName() + "'");
@@ -129,7 +117,7 @@ final class DefaultNamespace implements Namespace {
         if (newRevision < 0) {
             throw new IllegalArgumentException("revision=" + newRevision + " is negative");
         }
-        return new DefaultNamespace(raw, sessionKeeper, fence, session, newRevision);
+        return new DefaultNamespace(raw, sessionKeeper, session, newRevision);
     }
 
     @Override
@@ -199,7 +187,7 @@ final class DefaultNamespace implements Namespace {
     @Override
     public CompletableFuture<TransactionResult> commitAsync(Transaction transaction) {
         TxnRequest txn = transaction.request();
-        if (fence == null && isReadOnly(txn)) {
+        if (!raw.hasFence() && isReadOnly(txn)) {
             return raw.read(
                     Request.newBuilder().setReadTxn(txn),
                     txn,
@@ -214,7 +202,10 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<Session> openSessionAsync(Duration ttl) {
-        return sessionKeeper.openSession(raw, Durations.toPositiveNanos("ttl", ttl) / Durations.MILLISECOND_NANOS);
+        // The commands of a session do not inherit the fence of this view.
+        return sessionKeeper.openSession(
+                new DefaultRawNamespace(raw.getContext(), raw.getChannel(), raw.getTimeoutNanos()),
+                Durations.toPositiveNanos("ttl", ttl) / Durations.MILLISECOND_NANOS);
     }
 
     @Override
@@ -341,10 +332,7 @@ final class DefaultNamespace implements Namespace {
     }
 
     private <T> CompletableFuture<T> write(Command.Builder command, Function<Response, T> decoder) {
-        if (fence != null) {
-            command.setFence(fence);
-        }
-        return raw.write(command.build(), session == null ? 0 : session.getGroupId(), decoder);
+        return raw.write(command.build(), decoder);
     }
 
     private TxnRequest attachSession(TxnRequest txn) {

@@ -14,6 +14,7 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.ObserveLeaderRequest;
 import io.viewstamp.protocol.Request;
@@ -22,17 +23,49 @@ import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Submits protocol messages to a namespace's channel under one timeout. Immutable. */
 final class DefaultRawNamespace implements RawNamespace {
     private final ClientContext context;
     private final NamespaceChannel channel;
     private final long timeoutNanos;
+    private final @Nullable Fence fence;
+
+    /** The only group that may execute writes; 0 for any. Session ids repeat in the next group of a namespace. */
+    private final long pinnedGroupId;
 
     DefaultRawNamespace(ClientContext context, NamespaceChannel channel, long timeoutNanos) {
+        this(context, channel, timeoutNanos, null, 0);
+    }
+
+    private DefaultRawNamespace(
+            ClientContext context,
+            NamespaceChannel channel,
+            long timeoutNanos,
+            @Nullable Fence fence,
+            long pinnedGroupId) {
         this.context = context;
         this.channel = channel;
         this.timeoutNanos = timeoutNanos;
+        this.fence = fence;
+        this.pinnedGroupId = pinnedGroupId;
+    }
+
+    DefaultRawNamespace withTimeoutNanos(long newTimeoutNanos) {
+        return new DefaultRawNamespace(context, channel, newTimeoutNanos, fence, pinnedGroupId);
+    }
+
+    DefaultRawNamespace withFence(Fence newFence) {
+        return new DefaultRawNamespace(context, channel, timeoutNanos, newFence, pinnedGroupId);
+    }
+
+    DefaultRawNamespace withPinnedGroup(long groupId) {
+        return new DefaultRawNamespace(context, channel, timeoutNanos, fence, groupId);
+    }
+
+    boolean hasFence() {
+        return fence != null;
     }
 
     ClientContext getContext() {
@@ -70,9 +103,13 @@ final class DefaultRawNamespace implements RawNamespace {
 
     @Override
     public CompletableFuture<CommandResult> execute(Command command) {
+        if (fence != null && command.hasFence() && !command.getFence().equals(fence)) {
+            return rejectCall("the command's fence differs from the view's, which has election=" + fence.getElection()
+                    + " and token=" + fence.getToken());
+        }
         return command.hasRegisterClient() || command.hasUnregisterClient()
                 ? rejectCall("command " + command.getBodyCase() + " is reserved for the client")
-                : write(command, 0, Response::getWrite);
+                : write(command, Response::getWrite);
     }
 
     @Override
@@ -96,9 +133,11 @@ final class DefaultRawNamespace implements RawNamespace {
         return future;
     }
 
-    <T> CompletableFuture<T> write(Command command, long pinnedGroupId, Function<Response, T> decoder) {
+    <T> CompletableFuture<T> write(Command command, Function<Response, T> decoder) {
         ResponseFuture<T> future = new ResponseFuture<>(context, decoder);
-        submitCall(Call.createWrite(channel, command, future).pinToGroup(pinnedGroupId), command, future);
+        Command fenced =
+                fence == null ? command : command.toBuilder().setFence(fence).build();
+        submitCall(Call.createWrite(channel, fenced, future).pinToGroup(pinnedGroupId), fenced, future);
         return future;
     }
 
