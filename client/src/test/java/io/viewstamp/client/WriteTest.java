@@ -111,6 +111,56 @@ class WriteTest extends ScriptedTest {
     }
 
     @Test
+    void hedgedWriteOfAnEvictedClientIsResentOnceAllAttemptsAreRefused() {
+        CompletableFuture<Long> write = namespace.putAsync("key", "value");
+        Exchange first = a.takeCommand(Command.BodyCase.PUT);
+        loop.advanceMillis(500);
+        b.takeCommand(Command.BodyCase.PUT).reject(FailureCode.CLIENT_EVICTED);
+        assertThat(write).isNotDone();
+        first.reject(FailureCode.CLIENT_EVICTED);
+
+        for (int round = 0; round < 5; round++) {
+            loop.advanceMillis(50);
+            for (Exchange attempt : cluster.takeFromAllNodes(Request.BodyCase.WRITE)) {
+                if (attempt.request().getWrite().getClientId()
+                        == first.request().getWrite().getClientId()) {
+                    attempt.reject(FailureCode.CLIENT_EVICTED);
+                } else {
+                    attempt.respondWithRevision(5);
+                }
+            }
+        }
+        assertThat(getValue(write)).isEqualTo(5);
+    }
+
+    @Test
+    void hedgedWriteThatExecutedBeforeTheEvictionReturnsItsResult() {
+        CompletableFuture<Long> write = namespace.putAsync("key", "value");
+        Exchange first = a.takeCommand(Command.BodyCase.PUT);
+        loop.advanceMillis(500);
+        b.takeCommand(Command.BodyCase.PUT).reject(FailureCode.CLIENT_EVICTED);
+        first.respondWithRevision(5);
+
+        assertThat(getValue(write)).isEqualTo(5);
+    }
+
+    @Test
+    void hedgedWriteOfAnEvictedClientIsUnknownIfAnAttemptStaysUnanswered() {
+        CompletableFuture<Long> write =
+                namespace.withTimeout(Duration.ofHours(1)).putAsync("key", "value");
+        Exchange first = a.takeCommand(Command.BodyCase.PUT);
+        for (int round = 0; round < 100; round++) {
+            loop.advanceMillis(100);
+            for (Exchange attempt : cluster.takeFromAllNodes(Request.BodyCase.WRITE)) {
+                assertThat(attempt.request().getWrite().getClientId())
+                        .isEqualTo(first.request().getWrite().getClientId());
+                attempt.reject(FailureCode.CLIENT_EVICTED);
+            }
+        }
+        assertThat(getError(write)).isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    @Test
     void firstAttemptsAreResentAfterEviction() {
         List<CompletableFuture<Long>> futures = startPuts(2);
         a.takeWrites().get(0).reject(FailureCode.CLIENT_EVICTED);

@@ -401,6 +401,10 @@ public final class NamespaceChannel {
                 queue.markNotInFlight(call);
                 calls.writes.getQueue().recordOverload(runtime, failure, nowNanos);
                 recordServing(attempt.member, nowNanos);
+                if (call.kind == Call.Kind.WRITE && calls.writes.awaitsDecidingResponse(nowNanos)) {
+                    calls.scheduleRetry(call);
+                    return;
+                }
                 calls.failCalls(
                         call.kind == Call.Kind.WRITE
                                 ? calls.writes.recoverFromEviction(calls::endAttempts)

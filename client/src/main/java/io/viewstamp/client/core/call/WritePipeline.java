@@ -2,6 +2,7 @@ package io.viewstamp.client.core.call;
 
 import io.viewstamp.client.core.routing.Member;
 import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * in flight use one member.
  */
 final class WritePipeline {
+    /** How long an unanswered attempt may delay the registration of an evicted client. */
+    private static final long DECIDING_RESPONSE_TIMEOUT_NANOS = 5 * Durations.SECOND_NANOS;
+
     private final CallQueue queue = new CallQueue();
 
     /** 0 while unregistered. */
@@ -76,6 +80,19 @@ final class WritePipeline {
     void completeRegistrationStep(long newClientId) {
         clientId = newClientId;
         pendingUnregistration = null;
+    }
+
+    /** True while the response to an open attempt may still show whether the first write executed before an eviction. */
+    boolean awaitsDecidingResponse(long nowNanos) {
+        Call head = queue.getHead();
+        if (head == null || head.outcomeUnknown || head.openAttempts == null) {
+            return false;
+        }
+        Attempt oldest = head.openAttempts;
+        while (oldest.previous != null) {
+            oldest = oldest.previous;
+        }
+        return nowNanos - oldest.sentNanos < DECIDING_RESPONSE_TIMEOUT_NANOS;
     }
 
     /**

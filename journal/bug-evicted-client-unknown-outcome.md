@@ -1,0 +1,12 @@
+# An evicted client's next write had an unknown outcome without a fault
+
+**Found by.** An independent tester (a model), once: the cached results of 140 clients evicted an idle one.
+
+**Cause.** A busy node made the client send its write to a second member too. That member's refusal arrived while the first attempt was open, and the client gave
+the write up at once, since that attempt might have executed before the eviction. The answer was safe, but needlessly vague.
+
+**Fix.** The client keeps its id until the open attempts are answered, for at most 5 s. A result completes the write. If all are refused, it registers again and resends it.
+
+**Test.** `WriteTest.hedgedWrite*`.
+
+**Cost.** If a member is silent during an eviction, later writes wait up to 5 s.
