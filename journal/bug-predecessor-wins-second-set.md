@@ -11,4 +11,4 @@ had no such exception, and `ShardsTest` failed: a long-lived client could no lon
 
 **Test.** `ShardOptionsTest.joinOfASecondSetIsNotTheFirstJoinOfTheClient`.
 
-**Cost.** Concurrent first joins take one more round trip. Namespaces share no order. A process that knows of its replacement ranks last in a further one (`TakeoverAcrossNamespacesTest`). By reading, the race remains if a process joins before it has learned that.
+**Cost.** Concurrent first joins take one more round trip. For several namespaces, see [bug-takeover-across-namespaces.md](bug-takeover-across-namespaces.md).

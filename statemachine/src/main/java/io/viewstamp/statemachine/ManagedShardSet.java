@@ -135,8 +135,15 @@ final class ManagedShardSet extends ShardSet {
 
     void join(JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
         Worker worker = workers.findWorker(request.getInstanceId(), request.getValue());
-        MemberSettings settings =
-                createSettings(request, opNumber, chooseIncarnation(request, session, worker, maxIncarnation));
+        long incarnation = chooseIncarnation(request, session, worker, maxIncarnation);
+        if (worker != null && isOrderedByStartTime(request, worker)) {
+            if (request.getStartMicros() < worker.startMicros) {
+                throw newReplacedException(
+                        createSettings(request, opNumber, incarnation), "start_micros=" + worker.startMicros);
+            }
+            incarnation = Math.max(incarnation, worker.getIncarnation() + 1);
+        }
+        MemberSettings settings = createSettings(request, opNumber, incarnation);
         if (worker != null && worker.member != null) {
             replaceMember(worker.member, settings);
         } else if (worker != null
@@ -153,10 +160,29 @@ final class ManagedShardSet extends ShardSet {
         }
         assignment.setCapacity(worker, Worker.Capacity.of(request));
         worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
+        if (table.hasLevelThree && !worker.instanceId.isEmpty()) {
+            worker.startMicros = isFirstJoin(request) && request.getStartMicros() != 0
+                    ? Math.max(request.getStartMicros(), worker.startMicros + 1)
+                    : request.getStartMicros();
+            worker.hasStartedElsewhere = request.getStartedElsewhere();
+        }
         workers.inheritDrain(worker);
         workers.attachMember(worker, addMember(session, settings));
         workers.mergeDuplicates(worker);
         isAbandoned = false;
+    }
+
+    private static boolean isFirstJoin(JoinShardSetRequest request) {
+        return request.getIncarnation() == 0 && !request.getStartedElsewhere();
+    }
+
+    /** An incarnation shows when a process reached this namespace, which another namespace may see in the opposite order. */
+    private static boolean isOrderedByStartTime(JoinShardSetRequest request, Worker worker) {
+        return !isFirstJoin(request)
+                && (request.getStartedElsewhere() || worker.hasStartedElsewhere)
+                && request.getStartMicros() != 0
+                && worker.startMicros != 0
+                && request.getStartMicros() != worker.startMicros;
     }
 
     private long chooseIncarnation(

@@ -35,6 +35,7 @@ final class ShardMember {
         return ShardMembershipInfo.newBuilder()
                 .setMemberId(settings.getId())
                 .setIncarnation(settings.getIncarnation())
+                .setStartMicros(worker == null ? 0 : worker.startMicros)
                 .build();
     }
 }

@@ -35,6 +35,8 @@ final class ShardSetCodec {
                 .setAcceptedShardCount(worker.capacity.acceptedShardCount())
                 .setRejoinTimeoutMillis(worker.rejoinTimeoutMillis)
                 .setFormerIncarnation(worker.formerIncarnation)
+                .setStartMicros(worker.startMicros)
+                .setStartedElsewhere(worker.hasStartedElsewhere)
                 .setDrained(worker.isDrained)
                 .setFailureCount(worker.failureCount)
                 .setPhase(worker.phase);
@@ -113,6 +115,8 @@ final class ShardSetCodec {
                 shardSet.table.workerLoads);
         worker.rejoinTimeoutMillis = state.getRejoinTimeoutMillis();
         worker.formerIncarnation = state.getFormerIncarnation();
+        worker.startMicros = state.getStartMicros();
+        worker.hasStartedElsewhere = state.getStartedElsewhere();
         worker.isDrained = state.getDrained();
         worker.failureCount = state.getFailureCount();
         worker.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.workers.endPhase(worker));

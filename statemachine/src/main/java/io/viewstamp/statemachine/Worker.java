@@ -74,6 +74,12 @@ final class Worker {
     /** That of its last former member; 0 below feature level 3. */
     long formerIncarnation;
 
+    /** When the process of its present or last member first joined a set; 0 if unknown. */
+    long startMicros;
+
+    /** True if that set is in another namespace. */
+    boolean hasStartedElsewhere;
+
     long rejoinTimeoutMillis;
     boolean isDrained;
     int failureCount;

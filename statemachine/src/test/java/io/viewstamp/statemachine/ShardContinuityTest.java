@@ -80,6 +80,30 @@ class ShardContinuityTest {
     }
 
     @Test
+    void firstJoinOutranksAPredecessorWhoseClockIsAhead() {
+        fleet.join(fleet.createJoin("w0").setStartMicros(9000));
+
+        assertThat(fleet.join(fleet.createJoin("w0").setStartMicros(10))
+                        .membership
+                        .getStartMicros())
+                .isEqualTo(9001);
+    }
+
+    @Test
+    void startTimeOrdersProcessesThatStartedInAnotherNamespace() throws IOException {
+        fleet.join(fleet.createJoin("w0").setStartMicros(20).setStartedElsewhere(true));
+        endAllMembers(false);
+        fleet.failOverToRestoredReplica();
+
+        assertThat(fleet.getJoinFailure(
+                                fleet.createJoin("w0").setStartMicros(19).setIncarnation(Long.MAX_VALUE))
+                        .getMessage())
+                .startsWith("instance_id=");
+        fleet.start(1, id -> fleet.createJoin(id).setStartMicros(21).setIncarnation(1));
+        assertThat(fleet.getLoads()).containsExactly(12);
+    }
+
+    @Test
     void processWhoseFirstJoinWasNotAnsweredReturns() {
         fleet.start(1);
         TestFleet.Member unanswered = fleet.start(1).getFirst();

@@ -79,6 +79,9 @@ final class DefaultShardMembership implements ShardMembership {
     /** Null until the join's result arrives, and for a namespace at feature level 1. */
     private @Nullable ShardMembershipInfo info;
 
+    /** Null without an instance id. */
+    private @Nullable ProcessStart processStart;
+
     /** Null until the set is told to grant this member nothing more; fires when it has confirmed that. */
     private @Nullable Signal grantsStopped;
 
@@ -318,7 +321,7 @@ final class DefaultShardMembership implements ShardMembership {
             reject(session.createEndedFailure());
             return;
         }
-        if (!join.getInstanceId().isEmpty() && !tryInheritIncarnation()) {
+        if (!join.getInstanceId().isEmpty() && !(tryInheritProcessStart() && tryInheritIncarnation())) {
             return;
         }
         joinSent = true;
@@ -329,10 +332,12 @@ final class DefaultShardMembership implements ShardMembership {
             // This join may take effect although it is never answered, so no later one counts as the first.
             setIncarnation(session.getReference().getGeneration());
         }
+        JoinShardSetRequest.Builder request = join.toBuilder().setIncarnation(incarnation);
+        if (processStart != null) {
+            processStart.addToRequest(request, setId.namespace());
+        }
         session.executeUntilResponse(
-                Command.newBuilder()
-                        .setJoinShardSet(join.toBuilder().setIncarnation(incarnation))
-                        .build(),
+                Command.newBuilder().setJoinShardSet(request).build(),
                 this::onJoinResult,
                 failure -> {
                     reportJoinFailure(failure);
@@ -343,6 +348,23 @@ final class DefaultShardMembership implements ShardMembership {
                     reportJoinFailure(failure);
                     leaveWithReason(LossReason.RESIGNED);
                 });
+    }
+
+    /** Returns false if that needs the result of an earlier join. The join is then sent after that. */
+    private boolean tryInheritProcessStart() {
+        ClientContext context = session.getContext();
+        ShardRegistry registry = context.getShardRegistry();
+        DefaultShardMembership earlier = registry.latestMembershipsById.put(join.getInstanceId(), this);
+        ProcessStart inherited = earlier != null && earlier.precludesFirstJoin() ? earlier.processStart : null;
+        processStart = registry.processStarts.computeIfAbsent(
+                getInstanceId(),
+                key -> inherited != null ? inherited : new ProcessStart(context.getRuntime(), setId.namespace()));
+        return !processStart.deferJoin(setId.namespace(), context.getNowNanos(), this::sendJoin);
+    }
+
+    private boolean precludesFirstJoin() {
+        return (!hasLeftInOrder && (isMember || !joined.hasFired()))
+                || session.getContext().getShardRegistry().replacedInstanceIds.contains(join.getInstanceId());
     }
 
     /** Returns false if that needs the result of an earlier join. The join is then sent after that. */
@@ -391,6 +413,9 @@ final class DefaultShardMembership implements ShardMembership {
                     "an instance id, a weight and a maximum of shards need feature level 2: upgrade all nodes"));
         }
         deliverGrants();
+        if (processStart != null) {
+            processStart.recordResult(result.getMembership().getStartMicros());
+        }
         joined.fire(null);
         continueLeave();
     }

@@ -50,6 +50,12 @@ final class ShardRegistry {
     /** The membership whose incarnation the first join of another set repeats, so that the same process wins in both. */
     final Map<NamespaceInstanceId, DefaultShardMembership> latestMemberships = new HashMap<>();
 
+    /** Kept like {@link #incarnations}. */
+    final Map<InstanceId, ProcessStart> processStarts = new HashMap<>();
+
+    /** By instance id, the membership whose {@link ProcessStart} the first join of another set shares, in any namespace. */
+    final Map<String, DefaultShardMembership> latestMembershipsById = new HashMap<>();
+
     /** The instance ids that a newer process has taken over, in any namespace. */
     final Set<String> replacedInstanceIds = new LinkedHashSet<>();
 

@@ -12,6 +12,8 @@ import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.client.spi.Transport;
 import io.viewstamp.protocol.HostAndPort;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,11 @@ public final class NettyEnvironment implements ClientLoop, Transport {
     @Override
     public long toSystemNanos(long loopNanos) {
         return loopNanos - clock.getSuspendedNanos();
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     @Override

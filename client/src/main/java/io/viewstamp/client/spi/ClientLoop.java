@@ -10,6 +10,11 @@ public interface ClientLoop {
         return loopNanos;
     }
 
+    /** Returns the time since the epoch, or 0 if it is unknown. It only orders the processes that use one instance id. */
+    default long getWallClockMicros() {
+        return 0;
+    }
+
     /** Queues {@code task} in FIFO order; never runs it inside this call. Callable from any thread. */
     void execute(Runnable task);
 

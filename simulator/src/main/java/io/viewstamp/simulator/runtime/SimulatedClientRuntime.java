@@ -29,6 +29,11 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
     }
 
     @Override
+    public long getWallClockMicros() {
+        return process.getScheduler().getNowNanos() / Scheduler.MICROSECOND;
+    }
+
+    @Override
     public void execute(Runnable task) {
         loop.execute(task);
     }

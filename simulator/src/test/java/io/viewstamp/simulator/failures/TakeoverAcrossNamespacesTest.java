@@ -8,6 +8,8 @@ import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.simulator.control.Requests;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Two processes with one instance id, which each join a shard set in two namespaces. */
@@ -35,10 +37,59 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
         assertThat(predecessorSecond.isReplaced()).isEqualTo(predecessorFirst.isReplaced());
     }
 
+    @Test
+    void laterProcessWinsConcurrentJoinsInOppositeOrder() {
+        startCluster();
+        cluster.run(primary, Requests.create(OTHER_NAMESPACE));
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        ShardMembership predecessorFirst = joinShardSet(client, ScriptedClient.NAMESPACE);
+        ShardMembership successorFirst = joinShardSet(successor, OTHER_NAMESPACE);
+        Session predecessorSession = openSession(client, OTHER_NAMESPACE);
+        Session successorSession = openSession(successor, ScriptedClient.NAMESPACE);
+
+        CompletableFuture<ShardMembership> predecessorSecond = startJoin(client, predecessorSession);
+        CompletableFuture<ShardMembership> successorSecond = startJoin(successor, successorSession);
+
+        assertTakeover(
+                List.of(predecessorFirst, client.await(predecessorSecond)),
+                List.of(successorFirst, successor.await(successorSecond)));
+    }
+
+    @Test
+    void predecessorThatHasNotLearnedOfItsReplacementDisplacesNobody() {
+        startCluster();
+        cluster.run(primary, Requests.create(OTHER_NAMESPACE));
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        ShardMembership predecessorFirst = joinShardSet(client, ScriptedClient.NAMESPACE);
+        Session predecessorSession = openSession(client, OTHER_NAMESPACE);
+
+        client.disconnectFrom(cluster.getNodeNames(), 2000);
+        CompletableFuture<ShardMembership> predecessorSecond = startJoin(client, predecessorSession);
+        List<ShardMembership> successors =
+                List.of(joinShardSet(successor, ScriptedClient.NAMESPACE), joinShardSet(successor, OTHER_NAMESPACE));
+
+        assertTakeover(List.of(predecessorFirst, client.await(predecessorSecond)), successors);
+    }
+
+    private void assertTakeover(List<ShardMembership> predecessors, List<ShardMembership> successors) {
+        cluster.runForMillis(15_000);
+        assertThat(successors).noneMatch(ShardMembership::isReplaced);
+        assertThat(successors)
+                .allSatisfy(
+                        membership -> assertThat(membership.getOwnedShards()).hasSize(4));
+        assertThat(predecessors).allMatch(ShardMembership::isReplaced);
+    }
+
     private ShardMembership joinShardSet(ScriptedClient process, String namespace) {
-        Session session =
-                process.await(process.client.getNamespace(namespace).openSessionAsync(Duration.ofSeconds(10)));
-        return process.await(session.joinShardSetAsync(
-                "routes", 4, process.host, ShardOptions.defaults().withInstanceId("pod"), this));
+        return process.await(startJoin(process, openSession(process, namespace)));
+    }
+
+    private static Session openSession(ScriptedClient process, String namespace) {
+        return process.await(process.client.getNamespace(namespace).openSessionAsync(Duration.ofSeconds(10)));
+    }
+
+    private CompletableFuture<ShardMembership> startJoin(ScriptedClient process, Session session) {
+        return session.joinShardSetAsync(
+                "routes", 4, process.host, ShardOptions.defaults().withInstanceId("pod"), this);
     }
 }
