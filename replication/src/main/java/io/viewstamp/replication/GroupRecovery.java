@@ -64,6 +64,10 @@ final class GroupRecovery {
         }
     }
 
+    boolean isFetchingLog() {
+        return transfer != null;
+    }
+
     /** Returns false once the round has failed. */
     boolean tick() {
         if (transfer != null) {

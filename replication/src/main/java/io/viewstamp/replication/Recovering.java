@@ -35,7 +35,11 @@ final class Recovering implements Role {
     /** When this incarnation last answered a group recovery of the current view. Volatile, unlike the promise. */
     private long responseMillis = NONE;
 
+    /** Since when all members have been waiting for a group recovery. */
+    private long blockedMillis = NONE;
+
     private int failedRoundCount;
+    private int failedFetchCount;
     private boolean refusalReported;
 
     Recovering(ReplicaContext context) {
@@ -128,6 +132,8 @@ final class Recovering implements Role {
         }
         if (getPhase() == RecoveryPhase.WAITING) {
             proposeIfBlocked();
+        } else {
+            blockedMillis = NONE;
         }
         if (groupRecovery != null) {
             StateTransfer greatestLog = groupRecovery.advance();
@@ -148,17 +154,19 @@ final class Recovering implements Role {
     }
 
     private void proposeIfBlocked() {
-        switch (poller.evaluateGroupRecovery()) {
+        RecoveryPoller.Verdict verdict = poller.evaluateGroupRecovery();
+        if (verdict != RecoveryPoller.Verdict.PROPOSE) {
+            blockedMillis = NONE;
+        }
+        switch (verdict) {
             case WAIT -> {}
             case PROPOSE -> {
-                List<String> participants = context.getOtherMembers().stream()
-                        .filter(poller::hasResponded)
-                        .toList();
-                long highestView = poller.getHighestView();
-                forgetView();
-                poller.clear();
-                groupRecovery = new GroupRecovery(context, participants, highestView, failedRoundCount);
-                groupRecovery.sendProposal();
+                if (blockedMillis == NONE) {
+                    blockedMillis = context.clock.getMillis();
+                }
+                if (context.clock.getMillisSince(blockedMillis) >= computeProposalDelayMillis()) {
+                    proposeGroupRecovery();
+                }
             }
             case TOO_MANY_LOSSES -> {
                 if (!refusalReported) {
@@ -167,6 +175,23 @@ final class Recovering implements Role {
                 }
             }
         }
+    }
+
+    /** A proposer that could not fetch the greatest log, as for lack of memory, lets all others try first. */
+    private long computeProposalDelayMillis() {
+        int memberCount = context.getMembers().size();
+        int rank = poller.getProposerRank() + memberCount * Math.min(failedFetchCount, memberCount);
+        return rank * Timeouts.PROPOSAL_DELAY_MILLIS;
+    }
+
+    private void proposeGroupRecovery() {
+        List<String> participants =
+                context.getOtherMembers().stream().filter(poller::hasResponded).toList();
+        long highestView = poller.getHighestView();
+        forgetView();
+        poller.clear();
+        groupRecovery = new GroupRecovery(context, participants, highestView, failedRoundCount);
+        groupRecovery.sendProposal();
     }
 
     void onViewRaised() {
@@ -178,11 +203,13 @@ final class Recovering implements Role {
         responses.clear();
         transfer = null;
         responseMillis = NONE;
+        blockedMillis = NONE;
         retryTimer.reset();
     }
 
     private void abortGroupRecovery() {
         if (groupRecovery != null) {
+            failedFetchCount += groupRecovery.isFetchingLog() ? 1 : 0;
             groupRecovery = null;
             poller.clear();
             context.host.onEvent(ProtocolEvent.GROUP_RECOVERY_ABORTED);

@@ -1,6 +1,7 @@
 package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.RecoveryPollResponse;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -52,7 +53,7 @@ final class RecoveryPoller {
 
     /**
      * Group recovery disrupts a view, so it is proposed only when all members have answered recently and too few of
-     * them have recovered to form a quorum. The first waiting member with intact state proposes it.
+     * them have recovered to form a quorum.
      */
     Verdict evaluateGroupRecovery() {
         responses
@@ -67,12 +68,16 @@ final class RecoveryPoller {
         }
         boolean allWaiting = responses.values().stream()
                 .allMatch(reply -> reply.phase() == RecoveryPhase.RECOVERED || reply.phase() == RecoveryPhase.WAITING);
-        boolean proposer = context.getMembers().stream()
-                .filter(member -> !hasLostState(member) && !hasRecovered(member))
-                .findFirst()
-                .filter(context.self::equals)
-                .isPresent();
-        return allWaiting && proposer ? Verdict.PROPOSE : Verdict.WAIT;
+        return allWaiting ? Verdict.PROPOSE : Verdict.WAIT;
+    }
+
+    /** Returns this member's index in the order of proposers: the recovering members, those with intact state first. */
+    int getProposerRank() {
+        return context.getMembers().stream()
+                .filter(member -> !hasRecovered(member))
+                .sorted(Comparator.comparing(this::hasLostState))
+                .toList()
+                .indexOf(context.self);
     }
 
     private boolean hasRecovered(String member) {

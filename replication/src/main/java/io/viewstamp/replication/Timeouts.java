@@ -37,6 +37,9 @@ final class Timeouts {
     /** Doubles with each consecutive round that fails. */
     static final long GROUP_RECOVERY_MILLIS = 2_000;
 
+    /** How long a member leaves a group recovery to each member before it. Longer than a poll response counts. */
+    static final long PROPOSAL_DELAY_MILLIS = RECOVERING_HINT_MILLIS + MAX_RETRY_MILLIS;
+
     static final long TRANSFER_RETRY_MILLIS = 200;
     static final long MAX_TRANSFER_PROBE_MILLIS = 1_000;
     static final long TRANSFER_STALL_MILLIS = 5_000;
