@@ -27,7 +27,7 @@ class DetectionTest extends ScriptedFailureTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void pausedPrimaryIsReplacedBeforeItsHeartbeatTimesOut(boolean readsOnly) {
+    void pausedPrimaryIsReplacedAfterTheFailureTimeout(boolean readsOnly) {
         startCluster();
         IntFunction<CompletableFuture<Object>> call = _ -> CompletableFuture.anyOf(
                 readsOnly ? client.namespace.getAsync("key") : client.namespace.putAsync("key", "value"));
@@ -35,7 +35,7 @@ class DetectionTest extends ScriptedFailureTest {
         int initialCount = countViewChanges();
 
         cluster.getNode(primary).pause(10_000);
-        client.startCalls(50, 5, call);
+        client.startCalls(90, 5, call);
 
         assertThat(countViewChanges()).isGreaterThan(initialCount);
     }
@@ -56,6 +56,21 @@ class DetectionTest extends ScriptedFailureTest {
         writes.forEach(client::await);
         assertThat(client.findPrimary()).isIn(backups);
         assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {120, 200, 280})
+    void isolatedPausesOfABusyPrimaryCauseNoViewChange(int pauseMillis) {
+        startCluster();
+        writeFor(2_000);
+        int initialCount = countViewChanges();
+
+        for (int cycle = 0; cycle < 4; cycle++) {
+            cluster.getNode(primary).pause(pauseMillis);
+            writeFor(1_025);
+        }
+
+        assertThat(countViewChanges()).isEqualTo(initialCount);
     }
 
     @Test
@@ -97,7 +112,7 @@ class DetectionTest extends ScriptedFailureTest {
         int initialCount = countViewChanges();
 
         cluster.getNode(primary).pause(10_000);
-        writeFor(250);
+        writeFor(500);
 
         assertThat(countViewChanges()).isGreaterThan(initialCount);
     }
