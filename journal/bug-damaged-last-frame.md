@@ -13,6 +13,7 @@ with the third. The write was lost, and its revision was assigned again.
   sequence without a valid seal. The disk is then unverified, not corrupt, because all members can have a torn write at once.
 - The option changes only the present verdict. Before, a second start upgraded the recorded one.
 - An erased frame leaves no trace at all. With the option, a write is therefore reported only after a further frame has been synced.
+  A [separate file](bug-overwritten-log-tail.md) later replaced that frame.
 
 **Test.** `LogCompletenessTest`, which failed before.
 

@@ -10,6 +10,7 @@ import io.viewstamp.server.netty.NettyRuntime;
 import io.viewstamp.server.netty.SocketAddresses;
 import io.viewstamp.storage.LocalDataDirectory;
 import io.viewstamp.storage.MappedWatermarkStore;
+import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StorageEnvironment;
 import io.viewstamp.storage.StorageOptions;
 import io.viewstamp.storage.StorageRefusedException;
@@ -90,6 +91,10 @@ public final class Server implements AutoCloseable {
         SocketAddresses.parseUnresolved(options.identity().advertisedAddress());
         options.identity().seeds().forEach(SocketAddresses::parseUnresolved);
         checkDataDirectory(options.dataDirectory());
+        // Opening the runtime directory under another name discards its watermark.
+        Storage.checkNodeName(
+                new LocalDataDirectory(options.dataDirectory()),
+                options.identity().name());
         Server server = new Server(options, listenAddress, openWatermarkStore(options));
         try {
             CompletableFuture<Void> started = server.node.start();

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a stream of records into frames, and writes and syncs them to a sequence of segments. WAL executor only. */
@@ -20,7 +19,7 @@ final class FrameWriter implements Closeable {
     private final StorageOptions options;
     private final SegmentPool pool;
     private final long runId;
-    private final LongConsumer onFrameSynced;
+    private final SyncListener listener;
     private final ByteBuffer frame;
     private final ByteBuffer scratch = ByteBuffer.allocate(Long.BYTES);
 
@@ -33,13 +32,17 @@ final class FrameWriter implements Closeable {
     private int firstRecordOffset = FrameHeader.NONE;
     private long segmentIndex = -1;
 
+    interface SyncListener {
+        void onFrameSynced(long frameSequence) throws IOException;
+    }
+
     private record Segment(int number, long firstFrameSequence) {}
 
-    FrameWriter(StorageOptions options, SegmentPool pool, long runId, LongConsumer onFrameSynced) {
+    FrameWriter(StorageOptions options, SegmentPool pool, long runId, SyncListener listener) {
         this.options = options;
         this.pool = pool;
         this.runId = runId;
-        this.onFrameSynced = onFrameSynced;
+        this.listener = listener;
         frame = ByteBuffer.allocate(Math.min(FrameHeader.MAX_FRAME_SIZE_BYTES, options.segmentSizeBytes()));
     }
 
@@ -129,7 +132,7 @@ final class FrameWriter implements Closeable {
         DataFile output = Objects.requireNonNull(file);
         output.write(filePosition, bytes, 0, frameSizeBytes);
         output.sync();
-        onFrameSynced.accept(frameSequence++);
+        listener.onFrameSynced(frameSequence++);
         filePosition += frameSizeBytes;
         if (fillsSegment) {
             openSegment(nextSegmentNumber);

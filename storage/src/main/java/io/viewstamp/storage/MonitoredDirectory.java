@@ -165,6 +165,10 @@ final class MonitoredDirectory implements DataDirectory {
 
     @Override
     public DataFile openForWriting(String name) throws IOException {
+        if (name.equals(SyncMarker.FILE_NAME)) {
+            // It is overwritten in place, and holds no data.
+            return directory.openForWriting(name);
+        }
         untrackFile(name);
         return trackOutput(name, directory.openForWriting(name));
     }

@@ -66,12 +66,17 @@ final class Recovery {
                 : confirmedPosition;
     }
 
+    static void checkNodeName(DataDirectory directory, @Nullable Manifest manifest, String nodeName)
+            throws StorageRefusedException {
+        if (manifest != null && !manifest.nodeName().equals(nodeName)) {
+            throw new StorageRefusedException(
+                    directory + " belongs to node " + manifest.nodeName() + ", not to node " + nodeName);
+        }
+    }
+
     private void recover(WatermarkStore store, @Nullable Watermark confirmedPosition) throws IOException {
         Manifest manifest = fileNames.contains(Manifest.FILE_NAME) ? Manifest.readFrom(directory) : null;
-        if (manifest != null && !manifest.nodeName().equals(options.nodeName())) {
-            throw new StorageRefusedException(
-                    directory + " belongs to node " + manifest.nodeName() + ", not to node " + options.nodeName());
-        }
+        checkNodeName(directory, manifest, options.nodeName());
         Watermark watermark = readWatermark(store, manifest, confirmedPosition);
         nextRunNumber = 1
                 + Math.max(manifest == null ? 0 : manifest.runNumber(), watermark == null ? 0 : watermark.runNumber());
@@ -170,8 +175,14 @@ final class Recovery {
         if (!options.trustDisk()) {
             return Condition.UNVERIFIED;
         }
+        long markedSequence = SyncMarker.readSequence(directory, manifest.runId());
+        if (markedSequence > intactSequence) {
+            return Condition.CORRUPT;
+        }
         // A torn write looks the same as damage to a frame that was reported durable.
-        if (intactSequence < index.getLastSequence() || index.hasDamagedTailHeader(directory)) {
+        if (markedSequence == SyncMarker.DAMAGED
+                || intactSequence < index.getLastSequence()
+                || index.hasDamagedTailHeader(directory)) {
             LOG.warn(
                     "The last frame of the write-ahead log in {} is torn or damaged, so the disk is not trusted",
                     directory);
@@ -244,8 +255,10 @@ final class Recovery {
 
     /** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
     void deleteObsoleteFiles() throws IOException {
-        if (fileNames.contains(ShutdownRecord.FILE_NAME)) {
-            directory.delete(ShutdownRecord.FILE_NAME);
+        for (String name : List.of(ShutdownRecord.FILE_NAME, SyncMarker.FILE_NAME)) {
+            if (fileNames.contains(name)) {
+                directory.delete(name);
+            }
         }
         for (String name : obsoleteFiles) {
             directory.delete(name);

@@ -69,6 +69,15 @@ public final class Storage implements Closeable {
         return open(options, environment, listener, null);
     }
 
+    /** Throws {@link StorageRefusedException} if {@code directory} is in use, or belongs to another node. */
+    public static void checkNodeName(DataDirectory directory, String nodeName) throws IOException {
+        if (directory.findStatus(Manifest.FILE_NAME) != null) {
+            try (Closeable _ = directory.lock()) {
+                Recovery.checkNodeName(directory, Manifest.readFrom(directory), nodeName);
+            }
+        }
+    }
+
     /**
      * Opens the directory as above.
      *

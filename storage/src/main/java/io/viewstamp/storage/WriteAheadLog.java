@@ -34,11 +34,11 @@ final class WriteAheadLog implements Closeable {
 
     // WAL executor only.
     private final FrameWriter writer;
+    private final SyncMarker syncMarker;
     private final SyncPacer pacer;
     private final LiveRecords liveRecords = new LiveRecords();
     private boolean started;
     private long encodedWriteSequence;
-    private long syncedWriteSequence;
     private long durableWriteSequence;
 
     private record Write(
@@ -59,6 +59,7 @@ final class WriteAheadLog implements Closeable {
         runId = environment.random().nextLong() | 1;
         pool = new SegmentPool(environment.directory(), tasks, runNumber, options.segmentSizeBytes());
         writer = new FrameWriter(options, pool, runId, this::onFrameSynced);
+        syncMarker = new SyncMarker(environment.directory(), runId);
         pacer = new SyncPacer(environment.nanoClock().getAsLong());
     }
 
@@ -148,9 +149,6 @@ final class WriteAheadLog implements Closeable {
             writeRecord(record, 0);
         }
         writer.syncFrame();
-        if (options.trustDisk()) {
-            writer.syncFrame();
-        }
         if (tasks.isStopped()) {
             return;
         }
@@ -178,15 +176,15 @@ final class WriteAheadLog implements Closeable {
     }
 
     /** The watermark advances first: nothing may depend on a frame that a restart would truncate. */
-    private void onFrameSynced(long frameSequence) {
+    private void onFrameSynced(long frameSequence) throws IOException {
         if (!started || !tasks.advanceWatermark(frameSequence)) {
             return;
         }
-        // Only a later frame reveals that a frame was erased, and no recovery makes up for that on a trusted disk.
-        long writeSequence = options.trustDisk() ? syncedWriteSequence : encodedWriteSequence;
-        syncedWriteSequence = encodedWriteSequence;
-        if (writeSequence > durableWriteSequence) {
-            durableWriteSequence = writeSequence;
+        if (options.trustDisk()) {
+            syncMarker.writeSequence(frameSequence);
+        }
+        if (encodedWriteSequence > durableWriteSequence) {
+            durableWriteSequence = encodedWriteSequence;
             listener.onDurable(durableWriteSequence);
         }
         long nowNanos = environment.nanoClock().getAsLong();
@@ -233,6 +231,8 @@ final class WriteAheadLog implements Closeable {
 
     @Override
     public void close() throws IOException {
-        writer.close();
+        try (syncMarker) {
+            writer.close();
+        }
     }
 }

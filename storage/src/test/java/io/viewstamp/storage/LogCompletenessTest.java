@@ -84,6 +84,25 @@ class LogCompletenessTest implements StorageListener {
         assertThat(readGroup(true).condition()).isEqualTo(Condition.CORRUPT);
     }
 
+    @ParameterizedTest
+    @ValueSource(bytes = {0, 77})
+    void trustedDiskRevealsThatTheEndOfItsLogWasOverwritten(byte value) throws IOException {
+        writeEntry(ENTRY, true);
+        rebootAndEditFrame((bytes, position) -> Arrays.fill(bytes, position, bytes.length, value));
+
+        assertThat(readGroup(true).condition()).isEqualTo(Condition.CORRUPT);
+    }
+
+    @Test
+    void doesNotTrustADiskWithADamagedSyncMarker() throws IOException {
+        writeEntry(ENTRY, true);
+        bootCount++;
+        Path marker = dataPath.resolve("synced");
+        Files.write(marker, new byte[(int) Files.size(marker)]);
+
+        assertThat(readGroup(true).condition()).isEqualTo(Condition.UNVERIFIED);
+    }
+
     @Test
     void trustsAnIntactDisk() throws IOException {
         writeEntry(ENTRY, true);
