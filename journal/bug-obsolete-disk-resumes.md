@@ -17,4 +17,7 @@ Waiting for the witnesses was rejected, because they may be gone for good, and i
 **Tests.** `ResumptionTest`, which failed before. The simulator now allows no exit after a restored copy, lets only witnesses that missed
 the later run confirm, and requires the copy to recover (`ShutdownInvariantTest`).
 
+The seeds 23002771, 23005099, 23005649 and 47008121 then reported that a replaced member had dropped its state too early. The check had an outdated position,
+because a resuming member's status does not change when its epoch's first state arrives. Each seed fails without 50ece2e, which reports that step, and passes with it.
+
 **Cost.** One round trip at each restart. If a replaced machine starts while its replacement runs, the replacement is now the one that exits.

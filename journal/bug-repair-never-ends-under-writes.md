@@ -18,4 +18,7 @@ My first version allowed the learner half the barrier's age. The simulator found
 
 **Test.** `SlowDeviceTest.replacesAMemberUnderContinuousWrites`, which failed before. The first case now ends 9 s after the death, at 60 MB/s.
 
+A reader suspected that a very slow learner could slow clients without limit. It cannot: clients wait only while it lags by over 1 MiB, and only while its
+replies are less than 5 s apart. `slowLearnerLeavesClientsAMinimumRate` requires 512 KiB in every 6 s, and passed without a change.
+
 **Cost.** Writes slow down to half of a slower learner's rate during its catch-up, and wait up to 5 s for one that stalls.

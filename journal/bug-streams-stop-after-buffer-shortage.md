@@ -16,6 +16,7 @@ once a second, so any other lost notification costs a second.
 **Failed attempts.** Two tests passed without the fix: shortages at random times under load, and a shortage caused by the
 watcher's own puts. The credit normally arrives before the next response, so the test must withhold it by pausing the client.
 
-**Tests.** `BufferShortageTest` and `PausedStreamTest`.
+**Tests.** `BufferShortageTest` and `PausedStreamTest`. The random simulator's events were too small to fill a window, so its phase `BUFFER_SHORTAGES` adds large
+ones. With both parts of the fix removed, `simulate --phase BUFFER_SHORTAGES` failed 10 of the seeds 1-13 (1-4, 6-9, 11 and 12).
 
 **Cost.** One pass over a group's streams per second.

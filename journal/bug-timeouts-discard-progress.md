@@ -20,6 +20,9 @@ A sync of 2 s or more still marks its node as failed, so a majority of such disk
 **Tests.** `SlowDeviceTest`, which failed before, and the simulator's phase `SLOW_DEVICES`, which failed with the earlier `replication` module.
 On real processes, 6 namespaces on slow disks served after 10 s, and 14 namespaces behind a link of 40 Mbit/s after 42 s, of which the data needs 36 s.
 
+With the three parts of the fix removed, `simulate --phase SLOW_DEVICES` failed 10 of the seeds 1-39: a group recovery never ended in 6, 12, 16, 19, 27, 32-34 and 36,
+and a view change in 38. Only the scripted test is known to find the case of the slow link.
+
 My first simulated slow disk delayed only the start of a batch, and found nothing: a real write waits for the running sync and then for its own.
 Lifting a packet limit let simulated frames overtake queued ones, which showed as a watch out of order in seed 47001142. That was the model's fault.
 

@@ -76,6 +76,32 @@ class SlowDeviceTest extends ScriptedGroupTest {
         assertThat(a.replica.isAcceptingCommands()).isTrue();
     }
 
+    /** A resize waits for its second learner, which never starts, so the first one limits the clients throughout. */
+    @ParameterizedTest
+    @CsvSource({"4900"})
+    void slowLearnerLeavesClientsAMinimumRate(long replyIntervalMillis) {
+        byte[] command = "x".repeat(512 << 10).getBytes(UTF_8);
+        group.holdRule = packet -> packet.envelope().message().isBulk();
+        d.startLearner(group.initial);
+
+        for (int period = 0; period < 4; period++) {
+            long acceptedBytes = 0;
+            for (long endMillis = group.nowMillis + 6_000; group.nowMillis < endMillis; group.run(100)) {
+                a.replica.requestReconfiguration(0, List.of("A", "B", "C", "D", "E"));
+                if (group.nowMillis % 400 == 0 && a.replica.isAcceptingCommands()) {
+                    a.replica.submit(command);
+                    acceptedBytes += command.length;
+                }
+                if (group.nowMillis % replyIntervalMillis == 0) {
+                    List<TestGroup.Packet> replies = List.copyOf(group.held);
+                    group.held.clear();
+                    replies.forEach(group::deliver);
+                }
+            }
+            assertThat(acceptedBytes).as("bytes accepted in period " + period).isGreaterThanOrEqualTo(512 << 10);
+        }
+    }
+
     private void startRepair(long memberSyncMillis, long learnerSyncMillis) {
         c.kill();
         a.syncMillis = memberSyncMillis;
