@@ -19,6 +19,20 @@ member could tell the two apart, and it would end fault tolerance at a restart.
 **Cost.** A group whose reachable members have all restarted together serves only once one of them reaches a majority of all
 nodes.
 
+**Safety and availability conflict here.** If half or more of all nodes are down, such a group waits although it has its own
+majority, so a namespace then depends on nodes that are not its members. The loss of the catalog's majority alone causes no wait,
+and neither does a failover or a restart of one member at a time. Narrower rules were rejected:
+
+- *All members together suffice.* A group whose members have all been removed can be replaced, and all of them can return.
+- *Half of the nodes suffice.* A forced recovery would then need more than half, and 0.2.0 recovers with three of six.
+
+**Members of 0.2.0 do not wait** (by reading). One that is the primary serves the replaced group, and an upgraded member takes its reply
+for a confirmation. No change to this version can stop a majority of such members.
+
 **The first fix exempted the catalog.** An independent tester (a model) then had a replaced catalog create a second group of a name
 and acknowledge a deletion. An unconfirmed catalog now answers nothing and runs no workflow
 (`CatalogRecoveryTest.replacedCatalogAnswersNothingAfterARestartBehindAPartition`).
+
+**A node that had once reached a majority confirmed every later replica,** as did a former member. A model found this in a review. If
+that node was cut off during the recovery, the replaced group could add it as a member, and then served again. Each new replica now
+needs its own confirmation (`ForcedRecoveryTest.nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt`).

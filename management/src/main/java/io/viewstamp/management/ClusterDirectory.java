@@ -76,6 +76,12 @@ public interface ClusterDirectory {
     /** Announces that the new group {@code successorId} may replace {@code replacedId} at any time; 0 withdraws that. */
     void setReplacedGroup(long successorId, long replacedId);
 
+    /** Gossips a parameter of a group that has no descriptor yet. The manager does not interpret it. */
+    void setActivationDelayMillis(long groupId, long delayMillis);
+
+    /** Returns 0 if none was set, or if the group has had target members since. */
+    long getActivationDelayMillis(long groupId);
+
     /** Returns the undeleted groups that {@link #setReplacedGroup} has announced for {@code groupId}. */
     List<Long> getSuccessorIds(long groupId);
 

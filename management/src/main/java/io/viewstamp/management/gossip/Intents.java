@@ -109,6 +109,18 @@ public final class Intents {
                         .setReplacedGroupId(replacedId)));
     }
 
+    public void setActivationDelayMillis(long groupId, long delayMillis) {
+        store.publishEntry(Entry.newBuilder()
+                .setTarget(getTargetEntry(groupId).toBuilder()
+                        .setGroupId(groupId)
+                        .setVersion(createVersion(getTargetVersion(groupId)))
+                        .setActivationDelayMillis(delayMillis)));
+    }
+
+    public long getActivationDelayMillis(long groupId) {
+        return getTargetEntry(groupId).getActivationDelayMillis();
+    }
+
     public long getReplacedGroupId(long successorId) {
         return getTargetEntry(successorId).getReplacedGroupId();
     }

@@ -326,6 +326,16 @@ public final class GossipManager implements Manager {
     }
 
     @Override
+    public void setActivationDelayMillis(long groupId, long delayMillis) {
+        intents.setActivationDelayMillis(groupId, delayMillis);
+    }
+
+    @Override
+    public long getActivationDelayMillis(long groupId) {
+        return intents.getActivationDelayMillis(groupId);
+    }
+
+    @Override
     public List<Long> getSuccessorIds(long groupId) {
         return intents.getSuccessorIds(groupId).stream()
                 .filter(successorId -> {

@@ -76,7 +76,7 @@ public final class ClusterController implements ControlPlane {
     @Override
     public void start(Map<String, byte[]> records, List<HostedReplica> replicas) {
         acceptor.restore(records);
-        replicas.forEach(replica -> suspensions.onReplicaChanged(replica.groupId()));
+        replicas.forEach(suspensions::onReplicaChanged);
         manager.start(
                 records, replicas.stream().map(ReplicaAdapter::toLocalReplica).toList());
         replicas.forEach(catalogHost::onReplicaChanged);
@@ -102,7 +102,7 @@ public final class ClusterController implements ControlPlane {
     @Override
     public void onReplicaChanged(HostedReplica replica) {
         manager.onReplicaChanged(ReplicaAdapter.toLocalReplica(replica));
-        suspensions.onReplicaChanged(replica.groupId());
+        suspensions.onReplicaChanged(replica);
         catalogHost.onReplicaChanged(replica);
     }
 

@@ -3,6 +3,7 @@ package io.viewstamp.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import java.util.List;
@@ -75,7 +76,8 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void committedGroupIsActivated() {
+    void committedGroupIsActivatedWithItsGrantDelay() {
+        long delayMillis = 400_000;
         long groupId = cluster.run("n1", Requests.startRestore("orders", "n1", "n4", "n5"))
                 .getRoute()
                 .getGroupId();
@@ -87,7 +89,8 @@ class CatalogRecoveryTest {
                         .setTimeoutMillis(2_000)
                         .setFinishRestore(FinishRestoreRequest.newBuilder()
                                 .setNamespace("orders")
-                                .setGroupId(groupId)),
+                                .setGroupId(groupId)
+                                .setSource(BackupSource.newBuilder().setSuccessorDelayMillis(delayMillis))),
                 FailureCode.OUTCOME_UNKNOWN);
         List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
         List.of("n3", "n4", "n5").forEach(node -> cluster.getNode(node).start());
@@ -95,6 +98,10 @@ class CatalogRecoveryTest {
         recoverCatalogAfterDiskLosses();
 
         cluster.waitUntilHealthy("orders");
+        cluster.runForMillis(delayMillis - 30_000);
+        assertThat(cluster.campaign(groupId, 1_000)).isZero();
+        cluster.runForMillis(60_000);
+        assertThat(cluster.campaign(groupId, 1_000)).isPositive();
     }
 
     @Test

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ForcedRecoveryTest {
     @Test
@@ -46,6 +48,45 @@ class ForcedRecoveryTest {
         List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
 
         assertRefusalBehindPartition(cluster, groupId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt(boolean isFormerMember) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(7, 1);
+        cluster.run("n1", Requests.move("_catalog", "n3", "n4", "n5"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", isFormerMember ? "n6" : "n3"))
+                .getRoute()
+                .getGroupId();
+        if (isFormerMember) {
+            cluster.run("n1", Requests.move("orders", "n1", "n2", "n3"));
+        } else {
+            // As the only running member of a group, n6 polls a majority of the nodes.
+            cluster.run("n1", Requests.move("default", "n5", "n6", "n7"));
+            List.of("n5", "n6", "n7").forEach(node -> cluster.getNode(node).kill());
+            cluster.getNode("n6").start();
+            cluster.runForMillis(3_000);
+            List.of("n5", "n7").forEach(node -> cluster.getNode(node).start());
+        }
+        cluster.waitUntilHealthy("default", "orders");
+        cluster.partition("n1", "n2", "n6");
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(15_000);
+        cluster.run("n3", Requests.forceRecovery("orders"));
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        // A repair has the same effect after the replacement timeout.
+        cluster.await(cluster.sendAdmin("n1", Requests.move("orders", "n1", "n2", "n6")));
+        cluster.runForMillis(5_000);
+
+        assertThat(cluster.getStatus("n1", "orders").getMembersList())
+                .extracting(MemberStatus::getNode)
+                .contains("n6");
+        assertThat(cluster.offer(groupId, List.of("n1", "n2", "n6"), Requests.put("key", "lost"))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(FailureCode.UNAVAILABLE);
     }
 
     @Test
@@ -112,7 +153,15 @@ class ForcedRecoveryTest {
         assertThat(cluster.scheduler.runUntil(
                         () -> backup.getLargestCommandBytes() > value.length(), 10 * Scheduler.SECOND))
                 .isTrue();
-        List.of("n1", "n2", "n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        // The backup enters a view that never starts, so positions cannot prove that the primary has its entries.
+        AtomicBoolean viewChanged = new AtomicBoolean();
+        cluster.replicaListener =
+                (node, changedId) -> viewChanged.compareAndSet(false, node.equals("n3") && changedId == groupId);
+        cluster.getNode("n1").kill();
+        backup.resetConnections();
+        assertThat(cluster.scheduler.runUntil(viewChanged::get, 10 * Scheduler.SECOND))
+                .isTrue();
+        List.of("n2", "n4", "n5").forEach(node -> cluster.getNode(node).kill());
         backup.resetConnections();
         cluster.getNode("n1").start();
         cluster.runForMillis(10_000);

@@ -229,7 +229,7 @@ final class CatalogInventory {
                                 .setActivate(ActivateRequest.newBuilder()
                                         .setStartRevision(lifecycle.computeStartRevision(
                                                 entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN))
-                                        .setGrantDelayMillis(Limits.MAX_LOCK_TTL_MILLIS)
+                                        .setGrantDelayMillis(lifecycle.getInheritedGrantDelayMillis(group.groupId()))
                                         .setQuotaBytes(
                                                 Math.max(Limits.DEFAULT_QUOTA_BYTES, 2 * info.getStoredBytes())))));
     }

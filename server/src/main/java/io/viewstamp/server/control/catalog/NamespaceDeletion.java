@@ -236,6 +236,9 @@ final class NamespaceDeletion {
                     } else {
                         update = RequestHistory.addRequest(
                                 entry.record(), active.getRequestToken(), active.getGroupId());
+                        if (active.getSeal().getEstimated()) {
+                            update.setUnsealedRevisionLimit(active.getSeal().getRevision());
+                        }
                         update.clearActive()
                                 .setSealEstimated(active.getSeal().getEstimated())
                                 .setSealedRequestToken(active.getRequestToken())

@@ -23,6 +23,7 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.ActiveGroup;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.status.GossipExchange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -140,16 +141,24 @@ final class NamespaceLifecycle {
                 source.getClusterId() != context.directory().getClusterId() || record.getSealEstimated()
                         ? completedFuture(false)
                         : store.read(source.getNamespace())
-                                .thenApply(Entry::record)
-                                .thenApply(sourceRecord -> !sourceRecord.hasActive()
-                                        && sourceRecord.getSealedRevision() > 0
-                                        && !sourceRecord.getSealEstimated());
+                                .thenApply(sourceEntry -> hasAwaitedLocks(sourceEntry.record(), request));
         return sourceSealed.thenCompose(isSealed -> {
             long grantDelayMillis = isSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis());
             return awaitLocksAtInitialLevel(entry, grantDelayMillis)
                     .thenCompose(_ -> commitActive(
                             entry, computeStartRevision(entry, request.getBackupRevision()), grantDelayMillis));
         });
+    }
+
+    /** Returns true if deletions of the backup's source have waited for every lock that the backup knows. */
+    private static boolean hasAwaitedLocks(NamespaceRecord sourceRecord, FinishRestoreRequest request) {
+        // Without a seal, only the minimum wait is certain.
+        boolean mayHaveLongerLock = request.getBackupRevision() < sourceRecord.getUnsealedRevisionLimit()
+                && request.getSource().getSuccessorDelayMillis() > limitGrantDelay(0);
+        return !sourceRecord.hasActive()
+                && sourceRecord.getSealedRevision() > 0
+                && !sourceRecord.getSealEstimated()
+                && !mayHaveLongerLock;
     }
 
     /** A group of feature level 1 accepts locks during its grant delay, so it must not be activated before that ends. */
@@ -250,9 +259,26 @@ final class NamespaceLifecycle {
                         .setStartRevision(startRevision)
                         .setGrantDelayMillis(grantDelayMillis)
                         .setQuotaBytes(pending.getQuotaBytes()));
-        NamespaceRecord.Builder update =
-                entry.record().hasActive() ? RequestHistory.addReplacement(entry.record()) : entry.record().toBuilder();
-        return store.update(entry, update.clearPending().setActive(active)).thenCompose(this::finishActivation);
+        NamespaceRecord.Builder update = entry.record().hasActive()
+                ? RequestHistory.addReplacement(entry.record()).setUnsealedRevisionLimit(startRevision)
+                : entry.record().toBuilder();
+        return publishGrantDelay(pending.getGroupId(), grantDelayMillis)
+                .thenCompose(_ -> store.update(entry, update.clearPending().setActive(active)))
+                .thenCompose(this::finishActivation);
+    }
+
+    /** If this catalog is lost before the activation, its successor knows a longer delay than the default only by gossip. */
+    private CompletableFuture<?> publishGrantDelay(long groupId, long grantDelayMillis) {
+        if (grantDelayMillis <= getInheritedGrantDelayMillis(groupId)) {
+            return Futures.completeEmpty();
+        }
+        context.directory().setActivationDelayMillis(groupId, grantDelayMillis);
+        return GossipExchange.pushState(context);
+    }
+
+    /** Returns a grant delay that suffices for a group whose record was lost before its activation. */
+    long getInheritedGrantDelayMillis(long groupId) {
+        return Math.max(Limits.MAX_LOCK_TTL_MILLIS, context.directory().getActivationDelayMillis(groupId));
     }
 
     /** Publishes the active group's first epoch, unless gossip knows the group, and returns its latest descriptor. */

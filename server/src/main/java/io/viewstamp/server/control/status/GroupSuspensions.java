@@ -1,8 +1,10 @@
 package io.viewstamp.server.control.status;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.replication.ReplicaStatus;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane;
+import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import java.util.ArrayList;
@@ -31,23 +33,23 @@ public final class GroupSuspensions {
     private final DataPlane dataPlane;
     private final Runnable onCatalogConfirmed;
     private final Set<Long> localGroupIds = new HashSet<>();
+    private final Set<Long> retiredGroupIds = new HashSet<>();
     private final Set<Long> unconfirmedGroupIds = new TreeSet<>();
+    // The nodes that have replied since the latest replica started.
     private final Set<String> repliedNodes = new HashSet<>();
     // The nodes with a call in progress, or with one that has just ended.
     private final Set<String> polledNodes = new HashSet<>();
-    private boolean majorityReplied;
     private boolean polling;
 
     public GroupSuspensions(ControlContext context, DataPlane dataPlane, Runnable onCatalogConfirmed) {
         this.onCatalogConfirmed = onCatalogConfirmed;
         this.context = context;
         this.dataPlane = dataPlane;
-        repliedNodes.add(context.identity().name());
     }
 
     /** A survey can report a replica before {@link #onReplicaChanged} has. */
     public boolean isUnconfirmed(long groupId) {
-        return !majorityReplied && (unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId));
+        return unconfirmedGroupIds.contains(groupId) || !localGroupIds.contains(groupId);
     }
 
     /** A group that this process creates has no earlier history. */
@@ -55,23 +57,31 @@ public final class GroupSuspensions {
         localGroupIds.add(groupId);
     }
 
-    public void onReplicaChanged(long groupId) {
+    /** A replaced group can add any node as a member, so what this process has heard earlier confirms no new replica. */
+    public void onReplicaChanged(HostedReplica replica) {
+        long groupId = replica.groupId();
+        if (replica.report().status() == ReplicaStatus.RETIRED) {
+            retiredGroupIds.add(groupId);
+        } else if (retiredGroupIds.remove(groupId)) {
+            localGroupIds.remove(groupId);
+        }
         GroupDescriptor group = context.directory().findDescriptor(groupId);
         if ((group != null && group.deleted()) || !localGroupIds.add(groupId)) {
             return;
         }
-        if (!majorityReplied) {
-            unconfirmedGroupIds.add(groupId);
-            if (!polling) {
-                polling = true;
-                context.scheduler().schedule(0, () -> pollNodes(0));
-            }
+        unconfirmedGroupIds.add(groupId);
+        repliedNodes.clear();
+        repliedNodes.add(context.identity().name());
+        if (!polling) {
+            polling = true;
+            context.scheduler().schedule(0, () -> pollNodes(0));
         }
         updateSuspension(groupId);
     }
 
     public void onGroupChanged(GroupDescriptor group) {
         if (group.deleted() && localGroupIds.remove(group.groupId())) {
+            retiredGroupIds.remove(group.groupId());
             unconfirmedGroupIds.remove(group.groupId());
             // The collection follows the deletion on the replica's loop, so no request reaches the replica in between.
             dataPlane.collectReports(_ -> dataPlane.setSuspension(group.groupId(), null));
@@ -133,9 +143,8 @@ public final class GroupSuspensions {
     private void checkMajority() {
         List<String> nodes = context.getNodeNames();
         // A node without a catalog has yet to learn which nodes exist.
-        majorityReplied |= context.findCatalog() != null
-                && 2 * nodes.stream().filter(repliedNodes::contains).count() > nodes.size();
-        if (majorityReplied) {
+        if (context.findCatalog() != null
+                && 2 * nodes.stream().filter(repliedNodes::contains).count() > nodes.size()) {
             List.copyOf(unconfirmedGroupIds).forEach(this::confirmGroup);
         }
     }
