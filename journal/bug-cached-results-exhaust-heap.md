@@ -13,5 +13,7 @@ client would also have disturbed its next write, so that is done only for surplu
 
 **Test.** `HeapAccountingTest` (cached ranges), `ResultEvictorTest`.
 
-**Cost.** Each member encodes each result. A primary keeps a result until its request times out, but its successor does not know that timeout. On a
-nearly full node, a retry over 15 s after a view change can therefore end with an unknown outcome.
+**Failed attempt.** At first only the primary that had logged a write knew its timeout, so its successor discarded a result that a retry still needed. At feature
+level 3 the client table stores each client's longest timeout, and a new primary waits that long. Below that level no result is discarded.
+
+**Cost.** Each member encodes each result. A request that has no timeout, or that an earlier primary logged below level 3, is protected for only 15 s.

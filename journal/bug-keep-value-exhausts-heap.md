@@ -14,4 +14,4 @@ a value or a session.
 
 **Test.** `WriteBacklogTest`, `MemoryPressureTest.transactionWhoseCopiesDoNotFitIsRefused`.
 
-**Cost.** One more key lookup per put on each member. A nearly full node refuses a transaction that copies over 8 MiB.
+**Cost.** One more key lookup per put on each member. A nearly full node refuses a transaction that copies over 4 MiB with `keep_value`.

@@ -53,8 +53,11 @@ final class Compactor {
         }
     }
 
-    /** @param mayAdvanceRevision the group's feature level has the entry {@code advance_revision} */
-    void tick(HistoryLimits limits, boolean mayAdvanceRevision) {
+    /**
+     * @param protectedRevision stays readable whatever the {@code limits}
+     * @param mayAdvanceRevision the group's feature level has the entry {@code advance_revision}
+     */
+    void tick(HistoryLimits limits, long protectedRevision, boolean mayAdvanceRevision) {
         unsampledPeakKeyBytes = Math.max(unsampledPeakKeyBytes, getKeyBytes());
         long elapsedMillis = clock.getElapsedMillis();
         boolean isSampleDue = elapsedMillis >= nextSampleElapsedMillis;
@@ -82,6 +85,7 @@ final class Compactor {
             long addedBytes = Math.max(0, excessBytes - limits.pinnedBytes() / 2);
             targetRevision = Math.max(targetRevision, findCompactionTarget(limits.pinnedBytes(), addedBytes));
         }
+        targetRevision = Math.min(targetRevision, protectedRevision);
         if (targetRevision > keys.getRevision()) {
             targetRevision = keys.getRevision();
             if (mayAdvanceRevision) {

@@ -19,6 +19,7 @@ public final class HistoryPins {
     public static final long NO_REVISION = Long.MAX_VALUE;
 
     private static final int MAX_OWNED_PIN_COUNT = 16_384;
+    private static final int MIN_FIRST_PAGE_BYTES = 16 * 1024;
     private static final long EXPIRY_GRANULARITY_MILLIS = 500;
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
@@ -64,10 +65,11 @@ public final class HistoryPins {
 
     /** Adds what another member has reported as its {@link #getOldestLocalListingRevision}. */
     public void addMemberListing(long revision) {
-        memberListings.addListing(revision, getNowMillis());
+        memberListings.addListing(revision, getNowMillis() + ActiveListings.TIMEOUT_MILLIS);
     }
 
-    long getOldestListingRevision() {
+    /** Returns the oldest revision of a paged list on any member, or {@link #NO_REVISION}. */
+    public long getOldestListingRevision() {
         return Math.min(getOldestLocalListingRevision(), memberListings.getOldestRevision(getNowMillis()));
     }
 
@@ -113,16 +115,23 @@ public final class HistoryPins {
     void onPageRead(RangeRequest request, RangeResponse page) {
         if (request.getRevision() != 0) {
             ByteString bound = request.getDescending() ? request.getRangeEnd() : request.getKey();
-            releasePin(new NextPage(request.getRevision(), bound.hashCode()));
+            NextPage owner = new NextPage(request.getRevision(), bound.hashCode());
+            if (!page.getMore() && pinsByOwner.containsKey(owner)) {
+                localListings.finishListing(request.getRevision(), getNowMillis());
+            }
+            releasePin(owner);
         }
         if (page.getMore() && request.getSortTarget() == RangeRequest.SortTarget.KEY) {
             long revision = request.getRevision() == 0 ? page.getRevision() : request.getRevision();
             ByteString lastKey = page.getKeyValues(page.getKeyValuesCount() - 1).getKey();
             ByteString bound = request.getDescending() ? lastKey : lastKey.concat(ZERO_BYTE);
             addPin(new NextPage(revision, bound.hashCode()), revision);
-            // Many readers want only a first page.
-            if (request.getRevision() != 0) {
-                localListings.addListing(revision, getNowMillis());
+            // Many readers want only a first page of a few keys.
+            int pageBytes = page.getSerializedSize();
+            if (request.getRevision() != 0 || pageBytes >= MIN_FIRST_PAGE_BYTES) {
+                long timeoutMillis =
+                        ActiveListings.TIMEOUT_MILLIS + pageBytes / ActiveListings.MIN_PAGE_BYTES_PER_MILLISECOND;
+                localListings.addListing(revision, getNowMillis() + timeoutMillis);
             }
         }
     }
@@ -161,6 +170,8 @@ public final class HistoryPins {
 
     /** Removes the pins whose readers will fail anyway, so that they do not keep the history at its limit. */
     void removePinsBefore(long compactRevision) {
+        localListings.removeListingsBefore(compactRevision);
+        memberListings.removeListingsBefore(compactRevision);
         while (!pinsByRevision.isEmpty() && pinsByRevision.first().revision() < compactRevision) {
             pinsByOwner.remove(pinsByRevision.removeFirst().owner());
         }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * #rollBack}.
  */
 final class KeyStore {
+    /** A put that shortens a record by more than this moves it into the history as a deletion does, without a second copy. */
+    static final int MAX_COPIED_SHRINKAGE_BYTES = 1024;
+
     final KeyTree tree = new KeyTree();
     final History history = new History(tree);
     final DeletionSummary deletions = new DeletionSummary();
@@ -113,9 +116,14 @@ final class KeyStore {
 
     /** Stores a new version of {@code key}, and may overwrite its current record, {@code previous}. */
     void put(byte[] key, byte @Nullable [] previous, ByteString value, long sessionId) {
-        addPendingChange(previous == null ? Records.encodeAbsent(key) : previous, false);
-        if (previous != null && snapshots.isShared(previous)) {
-            snapshots.onRecordReplaced(previous);
+        boolean isShared = previous != null && snapshots.isShared(previous);
+        byte[] replaced = previous == null ? Records.encodeAbsent(key) : previous;
+        boolean isMoved = isShared && isShrunk(replaced, Records.HEADER_BYTES + key.length + value.size());
+        addPendingChange(replaced, false, isMoved);
+        if (isMoved) {
+            snapshots.onRecordDeleted(replaced, revision + 1);
+        } else if (isShared) {
+            snapshots.onRecordReplaced(replaced);
         } else if (previous != null && Records.canOverwrite(previous, value, sessionId)) {
             Records.overwrite(previous, value, revision + 1);
             return;
@@ -126,17 +134,21 @@ final class KeyStore {
         updateIndexes(tree.put(key, record), record);
     }
 
+    private static boolean isShrunk(byte[] previous, int newLength) {
+        return previous.length - newLength > MAX_COPIED_SHRINKAGE_BYTES;
+    }
+
     /** Deletes the key of a current record. */
     void delete(byte[] record) {
-        addPendingChange(record, true);
+        addPendingChange(record, true, snapshots.isShared(record));
         snapshots.onRecordDeleted(record, revision + 1);
         deletions.addDeletion(record, revision + 1, compactRevision);
         removeRecord(record);
     }
 
-    private void addPendingChange(byte[] replaced, boolean isDeletion) {
+    private void addPendingChange(byte[] replaced, boolean isDeletion, boolean isShared) {
         committedStoredBytes = getCommittedStoredBytes();
-        history.append(revision + 1, replaced, isDeletion, isDeletion && snapshots.isShared(replaced));
+        history.append(revision + 1, replaced, isDeletion, isShared);
         pendingChangeCount++;
     }
 
@@ -217,7 +229,7 @@ final class KeyStore {
             if (change.previous == null) {
                 removeRecord(change.record);
             } else {
-                if (Records.isTombstone(change.record)) {
+                if (Records.isTombstone(change.record) || isShrunk(change.previous, change.record.length)) {
                     snapshots.onDeletionRolledBack(change.previous);
                 }
                 load(change.previous);

@@ -101,7 +101,9 @@ final class Primary {
 
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported();
-        if (decoded instanceof ClientRequest.Put put && admission.hasRoomForKey(put.write())) {
+        if (decoded instanceof ClientRequest.Put put
+                && admission.hasRoomForKey(put.write())
+                && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
             if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode())) {
                 return false;
@@ -114,7 +116,10 @@ final class Primary {
         Request request = decoded.toMessage();
         FeatureUpgrade.checkRequest(request, upgrade.getLoggedLevel(), context);
         Command command = request.getWrite().getCommand();
-        LogEntry.Builder entry = LogEntry.newBuilder().setWrite(request.getWrite());
+        LogEntry.Builder entry = LogEntry.newBuilder()
+                .setWrite(request.getWrite())
+                .setClientTimeoutMillis(resultEvictor.getUnloggedTimeoutMillis(
+                        request.getWrite().getClientId(), request.getTimeoutMillis()));
         if (command.hasJoinShardSet() && upgrade.getLoggedLevel() > FeatureLevel.INITIAL) {
             entry.setPreferenceSeed(context.getRoute().getGroupId());
         }
@@ -267,7 +272,7 @@ final class Primary {
     private void tickCompactorIfDue() {
         if (isCompactorTickDue && state.isActive() && !state.isSuspended()) {
             isCompactorTickDue = false;
-            compactor.tick(context.getHistoryLimits(), state.hasFeatureLevel(2));
+            compactor.tick(context.getHistoryLimits(), context.getProtectedRevision(), state.hasFeatureLevel(2));
         }
     }
 

@@ -11,11 +11,14 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 /**
  * Discards, through the log, the large cached results of idle clients while memory is short. Only a client's next write
  * acknowledges its results, so those of a client that has died would stay forever. The client remains registered, and a
- * late retry of such a request fails with an unknown outcome.
+ * result stays until its request has timed out. Timeouts above the idle interval are logged for later primaries.
  */
 final class ResultEvictor {
     /** Of the serving clock. A client is idle if it has had no new request for a whole interval. */
     private static final long INTERVAL_MILLIS = 15_000;
+
+    /** Below this level no timeout is logged, so no result is known to be unneeded. */
+    private static final int FEATURE_LEVEL = 3;
 
     private static final int MIN_RESULT_BYTES = 1024;
 
@@ -28,7 +31,7 @@ final class ResultEvictor {
     private final LogWriter log;
     private Long2LongMap nextNumbersByClientId = Long2LongMaps.EMPTY_MAP;
 
-    /** When each client stops retrying, if that may be after it has become idle. Another primary does not know these. */
+    /** When each client stops retrying, if that may be after it has become idle. */
     private final Long2LongMap deadlineMillisByClientId = new Long2LongOpenHashMap(0);
 
     private long lastCheckMillis;
@@ -49,6 +52,17 @@ final class ResultEvictor {
             long deadlineMillis = clock.getElapsedMillis() + Integer.toUnsignedLong(timeoutMillis);
             deadlineMillisByClientId.put(clientId, Math.max(deadlineMillis, deadlineMillisByClientId.get(clientId)));
         }
+    }
+
+    /** Returns the {@code client_timeout_millis} for the entry of a write, or 0 if the state has one as high. */
+    long getUnloggedTimeoutMillis(long clientId, int timeoutMillis) {
+        long roundedMillis = Math.ceilDiv(Integer.toUnsignedLong(timeoutMillis), INTERVAL_MILLIS) * INTERVAL_MILLIS;
+        return roundedMillis > INTERVAL_MILLIS
+                        && clientId != 0
+                        && state.hasFeatureLevel(FEATURE_LEVEL)
+                        && roundedMillis > state.clients.getTimeoutMillis(clientId)
+                ? roundedMillis
+                : 0;
     }
 
     void tick() {
@@ -81,7 +95,7 @@ final class ResultEvictor {
     }
 
     private void discardIdleResults() {
-        if (clock.getElapsedMillis() - lastCheckMillis < INTERVAL_MILLIS) {
+        if (!state.hasFeatureLevel(FEATURE_LEVEL) || clock.getElapsedMillis() - lastCheckMillis < INTERVAL_MILLIS) {
             return;
         }
         lastCheckMillis = clock.getElapsedMillis();
@@ -95,6 +109,8 @@ final class ResultEvictor {
         for (Long2LongMap.Entry client : nextNumbersByClientId.long2LongEntrySet()) {
             long nextNumber = client.getLongValue();
             if (earlierNumbers.get(client.getLongKey()) == nextNumber
+                    // An earlier primary may have logged the request just before this one began.
+                    && lastCheckMillis >= state.clients.getTimeoutMillis(client.getLongKey())
                     && !deadlineMillisByClientId.containsKey(client.getLongKey())) {
                 submitWrite(client.getLongKey(), nextNumber - 1, nextNumber);
             }

@@ -53,6 +53,11 @@ public interface ServiceContext {
         return HistoryLimits.UNLIMITED;
     }
 
+    /** Returns the revision of a list that may exceed the limits because writes wait for it, or {@link HistoryPins#NO_REVISION}. */
+    default long getProtectedRevision() {
+        return HistoryPins.NO_REVISION;
+    }
+
     /**
      * Names a reachable member that has no memory or disk space for {@code addedBytes} of state, with its use and its
      * limit, or returns null. Only the primary's decisions may depend on the result, never an execution.

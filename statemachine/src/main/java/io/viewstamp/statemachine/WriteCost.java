@@ -129,11 +129,14 @@ final class WriteCost {
 
     private void addPut(byte[] key, int valueBytes, boolean keepsValue, boolean returnsPrevious) {
         int previousLength = estimateRecordLength(key);
-        int length = Math.max(previousLength, Records.HEADER_BYTES + key.length + valueBytes);
+        int storedLength = Records.HEADER_BYTES + key.length + valueBytes;
+        int length = Math.clamp(
+                previousLength,
+                storedLength,
+                keepsValue ? Integer.MAX_VALUE : storedLength + KeyStore.MAX_COPIED_SHRINKAGE_BYTES);
         // A kept value is copied into the new record and into the history, while a snapshot may retain the original.
         effectBytes += (keepsValue ? 2L : 1L) * HeapSizes.estimateRecord(length, false);
         resultBytes += returnsPrevious ? previousLength : 0;
-        int storedLength = Records.HEADER_BYTES + key.length + valueBytes;
         if (storedLength > WriteBacklog.MAX_UNTRACKED_VALUE_BYTES) {
             addLargeValue(UnsafeByteOperations.unsafeWrap(key), storedLength);
         } else {

@@ -129,6 +129,29 @@ class HeapAccountingTest {
         snapshots.forEach(Snapshot::release);
     }
 
+    @Test
+    void shrinkingPutsDuringACheckpointCopyNoRecord() throws IOException {
+        TestGroup group = TestGroup.createActive();
+        long emptyBytes = measureHeapBytes();
+        putKeys(group, 100, 100_000, 0);
+        List<Snapshot> snapshots = List.of(group.primary.takeSnapshot(), group.backup.takeSnapshot());
+        Command.Builder[] puts = IntStream.range(0, 100)
+                .mapToObj(index -> Requests.put("k" + index, ""))
+                .toArray(Command.Builder[]::new);
+        assertThat(group.call(Requests.write(Requests.executeAll(puts[0], Requests.putEphemeral("other", "", 12_345))))
+                        .hasFailure())
+                .isTrue();
+        group.execute(Requests.executeAll(puts));
+
+        assertThat(group.primary.getTransientBytes()).isLessThan(100_000);
+        assertCovered(group, measureHeapBytes() - emptyBytes);
+
+        group.execute(Requests.compact(group.execute(Requests.put("other", "")).getRevision()));
+        assertCovered(group, measureHeapBytes() - emptyBytes);
+        snapshots.forEach(Snapshot::release);
+        group.restoreBackup();
+    }
+
     private static void assertCovered(TestGroup group, long measuredBytes) {
         long accountedBytes = Stream.of(group.primary, group.backup)
                 .mapToLong(service -> service.getStateBytes() + service.getHistoryBytes() + service.getTransientBytes())

@@ -69,6 +69,13 @@ class HistoryRetentionTest {
         assertThat(group.primary.getHistoryBytes()).isLessThanOrEqualTo(MAX_HISTORY_BYTES);
     }
 
+    /** A response that was sent may still be lost, so the history must stay until the client would have resumed. */
+    private void assertHistoryIsUnpinnedAtTheWatchTimeout() {
+        group.advanceTime(WATCH_PIN_MILLIS - 2000);
+        assertThat(group.primary.getHistoryBytes()).isGreaterThan(MAX_HISTORY_BYTES);
+        assertHistoryIsUnpinnedAfter(2000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void listingOutlastsTheSizeAndTheAgeOfTheHistoryAndThenReleasesIt(boolean descending) {
@@ -144,7 +151,8 @@ class HistoryRetentionTest {
             group.primary.onCallerWritable(caller);
         }
         assertThat(caller.getEvents()).hasSize(KEY_COUNT);
-        assertHistoryIsUnpinnedAfter(WATCH_PIN_MILLIS);
+        group.primary.onCallerClosed(caller);
+        assertHistoryIsUnpinnedAfter(0);
     }
 
     @Test
@@ -168,7 +176,7 @@ class HistoryRetentionTest {
         group.send(watch("k", "l", resumeRevision), caller);
         group.runUntilIdle();
         assertThat(caller.getEvents()).hasSize(5 + KEY_COUNT);
-        assertHistoryIsUnpinnedAfter(WATCH_PIN_MILLIS);
+        assertHistoryIsUnpinnedAtTheWatchTimeout();
     }
 
     @Test
@@ -194,6 +202,16 @@ class HistoryRetentionTest {
             group.advanceTime(100);
         }
         assertThat(group.openStream(watch("k", "l", revision)).getEvents()).hasSize(KEY_COUNT);
+    }
+
+    @Test
+    void deletionOfAllKeysIsReleasedIfNobodyWatches() {
+        long revision = group.execute(delete("k", "l")).getRevision();
+        group.execute(put("other", ""));
+        group.advanceTime(25_000);
+
+        assertThat(group.primary.getInfo().getCompactRevision()).isLessThanOrEqualTo(revision);
+        assertHistoryIsUnpinnedAfter(10_000);
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,16 +57,19 @@ class ResultEvictorTest {
     }
 
     @Test
-    @ExpectedFailure("A new primary of a nearly full node discards large results before their requests time out")
-    void resultStaysUntilItsRequestTimesOutAlsoAfterAViewChange() {
+    void resultStaysUntilItsRequestTimesOutAlsoAfterAViewChange() throws IOException {
         timeoutMillis = 90_000;
         deleteWithPreviousValue();
         group.freeBytes = 0;
+        group.restoreBackup();
         group.changeView(true, 0);
         group.advanceTime(60_000);
 
         assertThat(deleteWithPreviousValue().getWrite().getDeleteRange().getDeletedCount())
                 .isOne();
+        group.changeView(true, 0);
+        group.advanceTime(106_000);
+        assertThat(group.backup.getStateBytes()).isLessThan(10_000);
     }
 
     @Test

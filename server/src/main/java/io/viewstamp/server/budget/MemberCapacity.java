@@ -53,6 +53,11 @@ public final class MemberCapacity {
         this.reachable = reachable;
     }
 
+    /** Returns false if this node is unreachable, or if no wait would open its window. */
+    public boolean canFollowLog() {
+        return reachable && !report.getPressure().getCannotFreeLog();
+    }
+
     /** Returns false if a write should wait. One that may pass can exceed the window, which then stays closed longer. */
     public synchronized boolean isWindowOpen(boolean isSmallWrite, long nowNanos) {
         if (!isReportUsed) {

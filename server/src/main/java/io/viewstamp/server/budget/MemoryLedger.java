@@ -65,6 +65,7 @@ public final class MemoryLedger {
     private volatile long unmeasuredBytes;
     private volatile MemoryPlan plan;
     private volatile LogLimits logLimits = LogLimits.UNLIMITED;
+    private volatile boolean cannotFreeLog;
     private CapacityReport report;
     private long windowOpenNanos;
 
@@ -126,6 +127,16 @@ public final class MemoryLedger {
     /** Returns true unless the entries since the last update, and {@code addedBytes} of heap, may exhaust the node. */
     public boolean canReceiveEntries(long addedBytes) {
         return receivedBytes.get() < plan.getReceivableBytes(addedBytes + unmeasuredBytes);
+    }
+
+    /** Returns true if the logs are near their limit, and the disk has no room for a checkpoint. */
+    public boolean cannotFreeLog() {
+        return cannotFreeLog;
+    }
+
+    /** Returns true if a small message may exceed {@link #canReceiveEntries}. Without checkpoints, their sum has no other bound. */
+    public boolean canReceiveSmallMessage() {
+        return !cannotFreeLog || plan.getSpareBytes() > 0;
     }
 
     /** Returns true unless they may bring the state to the most that the node can load. */
@@ -269,6 +280,7 @@ public final class MemoryLedger {
                 .mapToLong(account -> account.unmeasuredBytes)
                 .sum();
         receivedBytes.set(0);
+        cannotFreeLog = isThrottling() && accounts.values().stream().anyMatch(account -> account.lacksDiskSpace);
         if (report.getWindowBytes() > 0) {
             windowOpenNanos = nowNanos;
         }
@@ -361,6 +373,7 @@ public final class MemoryLedger {
         return capacity.setReserveBytes(reserveBytes)
                 .setPressure(MemoryPressure.newBuilder()
                         .setLevel(plan.getPressureLevel())
+                        .setCannotFreeLog(cannotFreeLog)
                         .setAvailableWriteBytes(plan.getSpareBytes() / writerCount)
                         .setMaxWriteBytes(plan.getSettledSpareBytes() / writerCount)
                         .setRefusesEntries(accounts.values().stream().anyMatch(account -> account.refusesEntries)))

@@ -7,6 +7,7 @@ public final class ReplicaAccount {
     volatile ReplicaUsage usage = ReplicaUsage.NONE;
     volatile String primary = "";
     volatile boolean refusesEntries;
+    volatile boolean lacksDiskSpace;
     volatile long unmeasuredBytes;
     final AtomicLong executedBytes = new AtomicLong();
 
@@ -24,6 +25,11 @@ public final class ReplicaAccount {
     /** Tells the primaries whether this replica lacks the memory for its group's log. */
     public void setRefusesEntries(boolean refusesEntries) {
         this.refusesEntries = refusesEntries;
+    }
+
+    /** Tells whether the next checkpoint of this replica exceeds the free disk space. */
+    public void setLacksDiskSpace(boolean lacksDiskSpace) {
+        this.lacksDiskSpace = lacksDiskSpace;
     }
 
     /** Sets by how much the state may prove larger than its usage, once its checkpoint is decoded. */

@@ -164,7 +164,7 @@ final class EntryFilter {
     private boolean hasRoom(long entryBytes, boolean isSmallMessage, Lag lag) {
         boolean isOrdinary = entryBytes <= GroupCapacity.MAX_ORDINARY_WRITE_BYTES;
         long addedBytes = isOrdinary ? 0 : entryBytes;
-        return (isSmallMessage
+        return ((isSmallMessage && ledger.canReceiveSmallMessage())
                         || (ledger.canReceiveEntries(addedBytes)
                                 && (lag == Lag.NONE || ledger.canEnlargeHistory(lag == Lag.ONE_MESSAGE))))
                 && (ledger.canEnlargeState(addedBytes + (wasLoading ? unexecutedBytes : 0))

@@ -15,17 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** Accounts for one replica in its node's ledger, and keeps from it the messages that the node has no memory for. */
 final class GroupBudget {
     static final int ENTRY_OVERHEAD_BYTES = 64;
+    private static final long NO_TRANSFER = Long.MIN_VALUE;
     private static final int STREAM_BYTES = 1024;
 
     /** The window of a group whose log is pinned by a transfer, on a node that is short of memory. */
     private static final int TRANSFER_WINDOW_BYTES = 10 * 1024;
 
-    /** A paged list that needs half of the group's history has this long to finish before the other half is written. */
-    private static final long LISTING_GRACE_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     /** Of a checkpoint with the smallest keys. */
     private static final int MAX_HEAP_TO_FILE_RATIO = 3;
 
+    private static final long PRIMARY_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_SAMPLED_ENTRY_COUNT = 4096;
 
     private final long groupId;
@@ -35,6 +34,8 @@ final class GroupBudget {
     private final EntryFilter entryFilter;
     private final DownloadAdmission downloads;
     private final TransferMonitor transfers = new TransferMonitor();
+    private final ListingThrottle listings = new ListingThrottle();
+    private long primaryTransferNanos = NO_TRANSFER;
     private long executedBytes;
     private long streamBytes;
 
@@ -134,9 +135,27 @@ final class GroupBudget {
         long maxStoredBytes = MAX_HEAP_TO_FILE_RATIO * checkpoints.getCheckpointBytes() + storedLogCostBytes;
         account.setUnmeasuredBytes(isUnmeasured ? Math.max(0, maxStoredBytes - stateBytes) : 0);
         account.setRefusesEntries(isStuck);
+        account.setLacksDiskSpace(checkpoints.lacksDiskSpace(replica));
         executedBytes = 0;
 
-        pinnedWindowBytes = state.isServing() ? computePinnedWindowBytes(replica, state) : Long.MAX_VALUE;
+        pinnedWindowBytes = state.isServing() ? computePinnedWindowBytes(replica) : Long.MAX_VALUE;
+        if (state.isServing() && ledger.cannotFreeLog()) {
+            requestPrimaryTransfer();
+        }
+    }
+
+    /** A backup without disk space can stay behind, but a primary would stop the writes of its group. */
+    private void requestPrimaryTransfer() {
+        long nowNanos = group.getNanoTime();
+        if (primaryTransferNanos != NO_TRANSFER && nowNanos - primaryTransferNanos < PRIMARY_TRANSFER_INTERVAL_NANOS) {
+            return;
+        }
+        primaryTransferNanos = nowNanos;
+        List<String> successors = group.getCapacity().listSuccessors();
+        if (!successors.isEmpty()) {
+            String successor = successors.get(group.getLoop().getRandom().nextInt(successors.size()));
+            group.getLoop().runInNextIteration(() -> group.callReplica(replica -> replica.transferPrimary(successor)));
+        }
     }
 
     private long estimateUnloadedState(GroupCheckpoints checkpoints, @Nullable StateLoader loader) {
@@ -146,17 +165,27 @@ final class GroupBudget {
         return Math.max(checkpoints.getCheckpointBytes(), measuredBytes);
     }
 
-    private long computePinnedWindowBytes(Replica replica, HostedState state) {
-        if (replica.getLogBytes() > replica.getLogBytesSinceCheckpoint()
+    private long computePinnedWindowBytes(Replica replica) {
+        updateListings();
+        boolean isLogPinned = replica.getLogBytes() > replica.getLogBytesSinceCheckpoint()
                 && ledger.isThrottling()
-                && transfers.isTransferAdvancing(group.getNanoTime())) {
-            return TRANSFER_WINDOW_BYTES;
-        }
-        long listedBytes = state.getService().getListedHistoryBytes();
-        long halfLimitBytes = listedBytes == 0 ? 0 : state.getHistoryLimits().pinnedBytes() / 2;
-        return listedBytes > halfLimitBytes
-                ? 1 + halfLimitBytes / (LISTING_GRACE_NANOS / MemoryLedger.UPDATE_INTERVAL_NANOS)
-                : Long.MAX_VALUE;
+                && transfers.isTransferAdvancing(group.getNanoTime());
+        return Math.min(listings.getWindowBytes(), isLogPinned ? TRANSFER_WINDOW_BYTES : Long.MAX_VALUE);
+    }
+
+    private void updateListings() {
+        HostedState state = group.getState();
+        listings.update(state.getService(), state.getHistoryLimits().pinnedBytes(), group.getNanoTime());
+    }
+
+    /** See {@link io.viewstamp.statemachine.ServiceContext#getProtectedRevision}. */
+    long getProtectedRevision() {
+        updateListings();
+        return listings.getProtectedRevision();
+    }
+
+    boolean admitsLargeWrite(long costBytes) {
+        return listings.admitsLargeWrite(costBytes);
     }
 
     /** Returns the memory that only a replay of the log since the checkpoint would need. */

@@ -52,7 +52,9 @@ final class GroupCapacity {
         long pinnedWindowBytes = group.getBudget().getPinnedWindowBytes();
         boolean isPinned = pinnedWindowBytes != Long.MAX_VALUE;
         pinnedWindow.refill(pinnedWindowBytes, nowNanos);
-        blockingMember = isPinned && !pinnedWindow.isOpen()
+        blockingMember = isPinned
+                        && !(pinnedWindow.isOpen()
+                                && (isSmall || group.getBudget().admitsLargeWrite(costBytes)))
                 ? group.getNodeName()
                 : findClosedWindow(costBytes, isSmall, nowNanos);
         if (blockingMember == null) {
@@ -72,12 +74,36 @@ final class GroupCapacity {
         List<MemberCapacity> capacities = getMembers();
         for (int index = 0; index < capacities.size(); index++) {
             MemberCapacity member = capacities.get(index);
+            if (!member.canFollowLog()
+                    && !memberNames.get(index).equals(group.getNodeName())
+                    && canMajorityFollowLog()) {
+                continue;
+            }
             if (!member.isWindowOpen(isSmall, nowNanos)
                     || exceedsLimit(costBytes, member.getReport(), MemoryPressure::getAvailableWriteBytes)) {
                 return memberNames.get(index);
             }
         }
         return null;
+    }
+
+    /** Returns true if the group can commit while its members without disk space stay behind. */
+    private boolean canMajorityFollowLog() {
+        int count = 0;
+        for (MemberCapacity member : getMembers()) {
+            count += member.canFollowLog() ? 1 : 0;
+        }
+        return count > members.size() / 2;
+    }
+
+    /** Returns the members that could serve writes in place of a primary that cannot free its log. */
+    List<String> listSuccessors() {
+        return canMajorityFollowLog()
+                ? memberNames.stream()
+                        .filter(name -> !name.equals(group.getNodeName())
+                                && ledger.getMember(name).canFollowLog())
+                        .toList()
+                : List.of();
     }
 
     private static boolean exceedsLimit(long costBytes, CapacityReport report, ToLongFunction<MemoryPressure> limit) {
@@ -94,7 +120,13 @@ final class GroupCapacity {
     String describeDelay() {
         return blockingMember == null
                 ? "the log of the group is full"
-                : "the write waits for node " + blockingMember + " to free " + MemoryLedger.HEAP + " or log_bytes";
+                : "the write waits for node " + blockingMember + " to free "
+                        + (ledger.getMember(blockingMember)
+                                        .getReport()
+                                        .getPressure()
+                                        .getCannotFreeLog()
+                                ? "disk_bytes for a checkpoint"
+                                : MemoryLedger.HEAP + " or log_bytes");
     }
 
     /** See {@link ServiceContext#findExecutionShortage}. */

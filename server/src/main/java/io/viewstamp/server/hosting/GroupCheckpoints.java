@@ -116,6 +116,10 @@ final class GroupCheckpoints implements Checkpoints {
                                 && group.getCapacity().hasMemberThatRefusesEntries()));
     }
 
+    boolean lacksDiskSpace(Replica replica) {
+        return !writing && !fitsOnDisk(replica);
+    }
+
     /** A transfer may keep an earlier file. Without a checkpoint the log reaches its limit, and only small writes proceed. */
     private boolean fitsOnDisk(Replica replica) {
         ReplicaUsage usage = group.getBudget().getUsage();

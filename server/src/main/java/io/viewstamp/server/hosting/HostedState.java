@@ -241,6 +241,11 @@ final class HostedState implements ServiceContext {
     }
 
     @Override
+    public long getProtectedRevision() {
+        return group.getBudget().getProtectedRevision();
+    }
+
+    @Override
     public int getSupportedFeatureLevel() {
         int level = Math.min(
                 replicaLoop.getContext().transport().getClusterFeatureLevel(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.QuotaExceededException;
@@ -221,6 +222,26 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertStateStaysWithinHeap(backup);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithoutDiskSpaceForACheckpointStopsNoOverwrite(boolean isPrimary) {
+        startCluster();
+        putValues("key", 100);
+        client.put("large", VALUE.repeat(25));
+        ScriptedNode node = cluster.getNode(isPrimary ? primary : backups.getFirst());
+        node.setDiskSpace(new DiskSpace(1L << 30, 1 << 20));
+        cluster.runForMillis(1000);
+
+        for (int index = 0; index < 60; index++) {
+            client.put("large", VALUE.repeat(25));
+        }
+        assertThat(getUsedBytes(isPrimary ? primary : backups.getFirst(), "log_bytes"))
+                .isBetween(12L << 20, 24L << 20);
+
+        node.setDiskSpace(DiskSpace.UNLIMITED);
+        cluster.waitUntil("the member has caught up", this::haveEqualCommitNumbers);
+    }
+
     @Test
     @ExpectedFailure("The balancer moves no replica away from a full node while other nodes have room")
     void fullNodeIsRelievedByALargerOne() {
@@ -238,7 +259,6 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("A nearly full node refuses a transaction that replaces over 8 MiB, although it enlarges no key")
     void fullNodeAcceptsALargeTransactionThatEnlargesNoKey() {
         startCluster(createLimits(20 << 20));
         IntStream.range(0, 10).forEach(index -> client.put("key" + index, VALUE.repeat(50)));
@@ -258,6 +278,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
         RangeRequest.Builder range = RangeRequest.newBuilder()
                 .setKey(ByteString.copyFromUtf8("k"))
                 .setRangeEnd(ByteString.copyFromUtf8("l"))
+                .setKeysOnly(true)
                 .setLimit(1);
         RangeResponse page = client.await(
                         raw.call(Request.newBuilder().setRange(range).build()))
@@ -376,6 +397,63 @@ class MemoryPressureTest extends ScriptedFailureTest {
             cluster.runForMillis(20);
         }
         client.await(put);
+    }
+
+    /** Lists all keys while a client overwrites one, and returns the number of overwrites. */
+    private int listUnderOverwrites(ScriptedClient reader, int pageKeyCount, int pauseMillis, String value) {
+        RangeRequest.Builder range = RangeRequest.newBuilder()
+                .setKey(ByteString.copyFromUtf8("k"))
+                .setRangeEnd(ByteString.copyFromUtf8("l"))
+                .setLimit(pageKeyCount);
+        CompletableFuture<Long> put = CompletableFuture.completedFuture(0L);
+        int putCount = 0;
+        while (true) {
+            RangeResponse page = reader.await(reader.namespace
+                            .getRaw()
+                            .call(Request.newBuilder().setRange(range).build()))
+                    .getRange();
+            if (!page.getMore()) {
+                return putCount;
+            }
+            range.setRevision(range.getRevision() == 0 ? page.getRevision() : range.getRevision())
+                    .setKey(page.getKeyValuesList().getLast().getKey().concat(ByteString.copyFrom(new byte[1])));
+            for (int step = 0; step < pauseMillis / 20; step++) {
+                if (put.isDone()) {
+                    putCount += put.isCompletedExceptionally() ? 0 : 1;
+                    put = client.namespace.putAsync("large", value);
+                }
+                cluster.runForMillis(20);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupOfAFullNodeCompletesUnderLargeOverwrites(boolean readsFromBackup) {
+        startCluster(LIMITS);
+        client.put("large", VALUE.repeat(3));
+        putValues("key", 230);
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+        reader.disconnectFrom(readsFromBackup ? List.of(primary) : backups, 60_000);
+        reader.getValue("key0");
+
+        assertThat(listUnderOverwrites(reader, 25, 3000, VALUE.repeat(3))).isGreaterThan(1);
+
+        client.put("large", VALUE.repeat(3));
+        cluster.runForMillis(6000);
+        assertThat(getUsedBytes(primary, "history_bytes")).isLessThan(HEAP_BYTES / 20);
+    }
+
+    @Test
+    void listOfSingleKeysDelaysLargeOverwritesOnlyForALimitedTime() {
+        startCluster(LIMITS);
+        client.put("large", VALUE.repeat(3));
+        putValues("key", 230);
+        long startMillis = cluster.getNowMillis();
+
+        assertThatThrownBy(() -> listUnderOverwrites(new ScriptedClient(cluster, "reader"), 1, 1000, VALUE.repeat(3)))
+                .hasCauseInstanceOf(CompactedException.class);
+        assertThat(cluster.getNowMillis() - startMillis).isBetween(30_000L, 40_000L);
     }
 
     /** Release 0.2.0 admitted keys up to 75% of the heap. */

@@ -33,6 +33,7 @@ import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.HostAndPort;
 import io.viewstamp.testkit.cluster.ClusterOptions;
+import io.viewstamp.testkit.cluster.DiskFault;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
 import java.io.ByteArrayInputStream;
@@ -195,23 +196,36 @@ class EtcdBudgetTest {
                 return next.newCall(method, options.withCompression("gzip"));
             }
         };
-        EtcdClient client =
-                new EtcdClient(cluster.getEtcdEndpoints().getFirst(), "", builder -> builder.intercept(compression));
-        clients.add(client);
-        assertThat(client.put("large/0", LARGE_VALUE)).isPositive();
         Etcd.PutRequest put = Etcd.PutRequest.newBuilder()
                 .setKey(copyFromUtf8("large/0"))
                 .setValue(LARGE_VALUE)
                 .build();
+        ClusterOptions options = new ClusterOptions(1)
+                .setEtcdApi(true)
+                .setHeapMegabytes(HEAP_MEGABYTES)
+                .setDiskFaults(true);
+        try (LocalCluster stalled = LocalCluster.start(options);
+                EtcdClient client = new EtcdClient(
+                        stalled.getEtcdEndpoints().getFirst(), "", builder -> builder.intercept(compression))) {
+            assertThat(client.put("large/0", LARGE_VALUE)).isPositive();
 
-        cluster.getNodes().getFirst().pause();
-        List<CompletableFuture<Status>> calls = Stream.generate(
-                        () -> client.startCall(EtcdMethods.PUT, put, 1).status())
-                .limit(2 * HEAP_MEGABYTES)
-                .toList();
-        cluster.getNodes().getFirst().resume();
+            // No put completes before the first refusal, whatever the speed of the node.
+            stalled.getNodes().getFirst().getDisk().setFault(DiskFault.STALLED);
+            List<CompletableFuture<Status>> calls = new ArrayList<>();
+            while (calls.size() < 2 * HEAP_MEGABYTES && calls.stream().noneMatch(CompletableFuture::isDone)) {
+                calls.add(client.startCall(EtcdMethods.PUT, put, 1).status());
+            }
+            CompletableFuture.anyOf(calls.toArray(CompletableFuture<?>[]::new)).join();
+            stalled.getNodes().getFirst().getDisk().setFault(DiskFault.NONE);
+            while (calls.size() < 2 * HEAP_MEGABYTES) {
+                calls.add(client.startCall(EtcdMethods.PUT, put, 1).status());
+            }
 
-        assertThat(calls).map(call -> call.join().getCode()).isSubsetOf(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
+            assertThat(calls)
+                    .map(call -> call.join().getCode())
+                    .containsOnly(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
+            assertThat(stalled.getUnexpectedExits()).isEmpty();
+        }
     }
 
     @Test
