@@ -161,6 +161,19 @@ class WriteTest extends ScriptedTest {
     }
 
     @Test
+    void evictedClientStopsWaitingForAnUnresponsiveMember() {
+        CompletableFuture<Long> write = namespace.putAsync("key", "value");
+        a.takeCommand(Command.BodyCase.PUT);
+        a.pause();
+        for (int round = 0; round < 20 && !write.isDone(); round++) {
+            loop.advanceMillis(100);
+            cluster.takeFromAllNodes(Request.BodyCase.WRITE)
+                    .forEach(attempt -> attempt.reject(FailureCode.CLIENT_EVICTED));
+        }
+        assertThat(getError(write)).isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    @Test
     void firstAttemptsAreResentAfterEviction() {
         List<CompletableFuture<Long>> futures = startPuts(2);
         a.takeWrites().get(0).reject(FailureCode.CLIENT_EVICTED);

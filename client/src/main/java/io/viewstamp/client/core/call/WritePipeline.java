@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * in flight use one member.
  */
 final class WritePipeline {
-    /** How long an unanswered attempt may delay the registration of an evicted client. */
+    /** How long an open attempt on a node that answers pings may delay the registration of an evicted client. */
     private static final long DECIDING_RESPONSE_TIMEOUT_NANOS = 5 * Durations.SECOND_NANOS;
 
     private final CallQueue queue = new CallQueue();
@@ -88,11 +88,13 @@ final class WritePipeline {
         if (head == null || head.outcomeUnknown || head.openAttempts == null) {
             return false;
         }
-        Attempt oldest = head.openAttempts;
-        while (oldest.previous != null) {
-            oldest = oldest.previous;
+        for (Attempt attempt = head.openAttempts; attempt != null; attempt = attempt.previous) {
+            if (attempt.member.connection.isUnresponsive()
+                    || nowNanos - attempt.sentNanos >= DECIDING_RESPONSE_TIMEOUT_NANOS) {
+                return false;
+            }
         }
-        return nowNanos - oldest.sentNanos < DECIDING_RESPONSE_TIMEOUT_NANOS;
+        return true;
     }
 
     /**
