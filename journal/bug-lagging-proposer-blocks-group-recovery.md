@@ -14,3 +14,17 @@ A rotation by counted rounds was rejected: members that have counted differently
 **Test.** `GroupRecoveryProposerTest`.
 
 **Cost.** Such a group serves after one failed round and a delay of 2-4 s.
+
+## The same member without a reboot of its own
+
+A simulated matrix of restarts around a member with a small heap showed two more outages. In both, that member told recovering members that it had
+recovered, so they proposed no group recovery, but it never answered their ordinary recovery.
+
+| The member cannot fetch | Fix | Why it is safe |
+|---|---|---|
+| The log of the view. One reboot of another member then stopped a group of three. | It answers a recovery during its view change, unless it is that view's primary. | The log comes from a normal primary alone. Any other answer only shows a promised view, and that the new incarnation is stored. |
+| The start of the epoch | After 5 s it reports that it waits, so a group recovery begins if no quorum remains. | A group recovery is safe at any time, and already included such members. |
+
+**Tests.** `LaggingMemberTest` and `UndersizedMemberTest`, which failed before. Without the exception for the primary, the first loses a committed entry.
+
+**Cost.** During an upgrade, a member of 0.2.0 leaves a group recovery to such a waiting member if that comes first, which never proposes.

@@ -23,6 +23,7 @@ incarnations that have since been superseded.
 | State transfer truncates, then adopts the view | Entries are staged; log and last normal view change in one write | The short log wins the next view change | `keepsItsLogUntilTheLogOfTheLaterViewHasArrived` |
 | One timeout starts a view change | A quorum of current suspicions does | One broken link would disrupt the group forever | `oneBrokenLinkChangesNoView` |
 | Recovery has one round | It first reads, then registers, an incarnation | A delayed DoViewChange outlives its sender's memory | `discardsTheVoteOfAnEarlierIncarnation` |
+| Only normal replicas answer a recovery | A backup in a view change does too | It may never fetch the view's log | `LaggingMemberTest` |
 | A majority never restarts | Group recovery, a view change among all members | Any disk may be an old copy | `groupRecoveryNeedsEveryMember` |
 | Messages carry logs | They carry positions | A view change must not cost a state transfer | `newPrimaryFetchesACommittedEntryThatItLacks` |
 | Reads go through the log, or use leases | A quorum confirms the view | No disk and no clock | `neverConfirmsAReadOnADeposedPrimary` |

@@ -227,8 +227,7 @@ final class MessageDispatcher {
     }
 
     private void respondToPoll(String sender, RecoveryPoll poll) {
-        Role role = transitions.getRole();
-        RecoveryPhase phase = role instanceof Recovering recovering ? recovering.getPhase() : RecoveryPhase.RECOVERED;
+        RecoveryPhase phase = transitions.getRole().getPhase();
         context.send(sender, new RecoveryPollResponse(poll.nonce(), phase, hasLostState(), context.copyIncarnations()));
         if (!Resuming.isResumptionPoll(poll)) {
             context.health.markRecovering(sender);
@@ -239,12 +238,17 @@ final class MessageDispatcher {
         return metadata.mode == Mode.RECOVERING && metadata.stateLost;
     }
 
+    /**
+     * Only the primary's response names a log. Any other attests a promised view and the stored incarnation, so a member
+     * that cannot fetch the view's log responds too.
+     */
     private void respondToRecovery(String sender, Recovery request) {
         Role role = transitions.getRole();
         if (role instanceof Backup && context.isPrimary(sender)) {
             transitions.startViewChange(context.health.findSuccessorView(
                     metadata, member -> !member.equals(sender) && context.health.isEligible(member)));
-        } else if (role.getStatus() == ReplicaStatus.NORMAL) {
+        } else if (role.getStatus() == ReplicaStatus.NORMAL
+                || (role instanceof ViewChange && !context.isPrimary(context.self))) {
             context.send(
                     sender,
                     new RecoveryResponse(request.nonce(), context.state.getOpNumber(), context.copyIncarnations()));

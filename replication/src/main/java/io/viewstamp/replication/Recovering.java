@@ -54,7 +54,8 @@ final class Recovering implements Role {
         return ReplicaStatus.RECOVERING;
     }
 
-    RecoveryPhase getPhase() {
+    @Override
+    public RecoveryPhase getPhase() {
         if (!context.incarnationChosen) {
             return RecoveryPhase.READING_INCARNATION;
         }

@@ -6,7 +6,7 @@ public enum RecoveryPhase {
     RECOVERED,
     /** It has not chosen its new incarnation yet. */
     READING_INCARNATION,
-    /** It has a new incarnation, and waits for a quorum or for a group recovery. */
+    /** It has an incarnation but cannot vote, and waits for a log or for a group recovery. */
     WAITING,
     /** It is fetching a log or takes part in a group recovery, which a new proposal would abort. */
     IN_PROGRESS

@@ -7,6 +7,11 @@ package io.viewstamp.replication;
 sealed interface Role permits Primary, Backup, ViewChange, Recovering, Resuming, Transitioning, Learner, Retiring {
     ReplicaStatus getStatus();
 
+    /** Returns the response to a recovering member's poll. */
+    default RecoveryPhase getPhase() {
+        return RecoveryPhase.RECOVERED;
+    }
+
     /** Called once, when the role has become current. */
     void start();
 

@@ -4,15 +4,25 @@ package io.viewstamp.replication;
 final class Transitioning implements Role {
     private final ReplicaContext context;
     private final EpochStartTransfer transfer;
+    private final long startMillis;
 
     Transitioning(ReplicaContext context) {
         this.context = context;
         transfer = new EpochStartTransfer(context);
+        startMillis = context.clock.getMillis();
     }
 
     @Override
     public ReplicaStatus getStatus() {
         return ReplicaStatus.TRANSITIONING;
+    }
+
+    /** The state may never fit, so recovering members must not keep waiting for a quorum that includes this member. */
+    @Override
+    public RecoveryPhase getPhase() {
+        return context.clock.getMillisSince(startMillis) < Timeouts.TRANSFER_STALL_MILLIS
+                ? RecoveryPhase.RECOVERED
+                : RecoveryPhase.WAITING;
     }
 
     @Override

@@ -1,0 +1,45 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.server.budget.ResourceLimits;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The namespace outgrows the heap of one backup while that backup is down. */
+class UndersizedMemberTest extends ScriptedFailureTest {
+    private static final ResourceLimits LIMITS = new ResourceLimits(5 << 20, 1 << 24, 1 << 24, 1000);
+    private static final String VALUE = "x".repeat(10_000);
+
+    private String undersized;
+
+    @BeforeEach
+    void outgrowBackup() {
+        startCluster();
+        undersized = backups.getFirst();
+        cluster.getNode(undersized).setLimits(LIMITS);
+        cluster.getNode(undersized).kill();
+        cluster.runForMillis(5_000);
+        for (int index = 0; index < 2_500; index++) {
+            client.put("key" + index % 800, VALUE);
+        }
+        cluster.runForMillis(2_000);
+        cluster.getNode(undersized).start();
+        cluster.runForMillis(10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namespaceServesAfterEachOtherMemberHasRebooted(boolean isWiped) {
+        for (String node : new String[] {primary, backups.getLast()}) {
+            if (isWiped) {
+                cluster.getNode(node).restartEmpty();
+            } else {
+                cluster.getNode(node).reboot();
+            }
+            client.put("key0", node);
+            assertThat(client.getValue("key799")).isEqualTo(VALUE);
+        }
+    }
+}
