@@ -10,12 +10,36 @@ only native elections.
 **Fix.** A session with a key of a known lock recipe, `NAME/LEASE` or `/locks/NAME`, counts with its whole TTL, up to 24 hours.
 While a node has level 1, a restore or forced recovery waits out the delay before it activates the group.
 
-**Still open.** A lock that the backup or survivor does not know can have any TTL, so no finite wait covers it. A long lock with
-any other key is the same transaction as a Kubernetes event. Waiting for all long leases would refuse the API server's own lease
-for an hour, and refusing them would break it too. Not tried: carrying the keys of long leases into the successor, and a limit on
-the TTL of locks with a wait of that length after every replacement.
+**Second fix, at feature level 3.** The first one missed the lock of npm's `etcd3`, whose key is just its name, and every lock that the
+backup did not know.
 
-**Tests.** `LockReplacementTest`; the two open cases are expected to fail.
+- Any put with a session under a comparison now counts as a lock, unless its value is a Kubernetes object. The namespace stores the longest
+  TTL of any lock so far, and sessions up to that TTL count in full.
+- A survivor that has missed a lock still knows the TTL of earlier ones, and that counts up to 5 minutes.
+- A restore whose source is gone without a seal delays locks for at least 5 minutes.
+- A second hold refuses only locks. So elections, leases, plain ephemeral keys and Kubernetes wait 60 s as before after such a restore, and
+  never more than 5 minutes.
 
-**Cost.** Such a lock delays a deletion, or the successor's grants, for its TTL. At level 1 the whole namespace waits, and a
+**Still open.** Three cases cannot be told from ones that must not wait:
+
+| Case | It is identical to |
+|---|---|
+| A lock with a TTL above 5 minutes, taken after the backup | A restore of the same file without that lock. The new cluster has only the file, and a TTL has no bound. |
+| A lock that the survivor has missed, with a TTL above 60 s and above that of all earlier locks, or above 5 minutes | A forced recovery without that lock. With three nodes, every disk that knew of it is lost. |
+| A recipe of plain puts and a listing, with its own key names and a TTL above 5 minutes | Data that expires. No supported client has such a recipe. |
+
+**Rejected.**
+
+- *Store the TTL in the catalog or in gossip before the grant.* Neither reaches a new cluster. With three nodes, the majority that stores it
+  is the one that is lost. With more, a lock would need nodes that are not its namespace's members.
+- *Refuse locks with a TTL above 5 minutes.* This closes the first case, but breaks `etcdctl lock --ttl 600`, which both releases accept.
+- *Delay locks for 5 minutes after every forced recovery.* A survivor usually lacks only the last moments, so nearly every recovery would wait
+  for nothing, and longer TTLs would stay open.
+- *Carry the keys of long leases into the successor.* This covers only locks that are known, which now wait anyway.
+
+**Tests.** `LockReplacementTest`, where the three open cases are expected to fail, and `LifecycleTest.lockHoldAndLongestLockTtlSurviveASnapshot`.
+
+**Cost.** A lock delays a deletion, or the successor's locks, for its TTL; so does other data that a transaction writes with a long lease.
+After a restore in a new cluster, locks wait 5 minutes instead of 60 s, and so does a deletion during that time. A namespace that has ever had a
+lock with a TTL above 60 s waits that long, up to 5 minutes, after a forced recovery. At level 1 the whole namespace waits, and a
 change of the catalog's primary restarts that wait.

@@ -11,6 +11,7 @@ import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** etcd's KV service, except for {@link RangeCall}. */
 final class KeyCalls {
@@ -20,7 +21,7 @@ final class KeyCalls {
     private KeyCalls() {}
 
     static CompletableFuture<Etcd.PutResponse> putKey(Keyspace keyspace, Etcd.PutRequest request) {
-        return keyspace.execute(Command.newBuilder().setPut(NativeRequests.toPut(request)))
+        return keyspace.executeAfterGrantDelay(Command.newBuilder().setPut(NativeRequests.toPut(request)))
                 .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
     }
 
@@ -30,11 +31,14 @@ final class KeyCalls {
                         result.getDeleteRange(), keyspace.createHeader(result.getRevision())));
     }
 
-    static CompletableFuture<Etcd.TxnResponse> executeTxn(Keyspace keyspace, Etcd.TxnRequest request) {
+    static CompletableFuture<Etcd.TxnResponse> executeTxn(
+            Keyspace keyspace,
+            Etcd.TxnRequest request,
+            Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
         TxnRequest.Builder txn = NativeRequests.toTxn(request);
         CompletableFuture<TxnResponse> response = isReadOnly(request)
                 ? keyspace.read(Request.newBuilder().setReadTxn(txn)).thenApply(Response::getReadTxn)
-                : keyspace.execute(Command.newBuilder().setTxn(txn)).thenApply(CommandResult::getTxn);
+                : commandExecutor.apply(Command.newBuilder().setTxn(txn)).thenApply(CommandResult::getTxn);
         return response.thenApply(result -> EtcdResponses.toTxn(result, keyspace.createHeader(result.getRevision())));
     }
 

@@ -124,8 +124,12 @@ final class Keyspace {
      * current gRPC call can still receive the result.
      */
     CompletableFuture<CommandResult> executeAfterGrantDelay(Command.Builder command) {
+        return executeAfterGrantDelay(command, Context.current());
+    }
+
+    CompletableFuture<CommandResult> executeAfterGrantDelay(Command.Builder command, Context call) {
         CompletableFuture<CommandResult> result = new CompletableFuture<>();
-        attemptCommand(command, Context.current(), result);
+        attemptCommand(command, call, result);
         return result;
     }
 
@@ -135,9 +139,15 @@ final class Keyspace {
             if (error instanceof ViewstampException refusal && EtcdErrors.isGrantDelay(refusal.getFailure())) {
                 long delayMillis = refusal.getFailure().getRetryDelayMillis();
                 Deadline deadline = call.getDeadline();
-                if (!call.isCancelled()
-                        && (deadline == null || deadline.timeRemaining(TimeUnit.MILLISECONDS) > 2 * delayMillis)) {
-                    schedule(() -> attemptCommand(command, call, result), Duration.ofMillis(delayMillis));
+                if (deadline == null || deadline.timeRemaining(TimeUnit.MILLISECONDS) > 2 * delayMillis) {
+                    Runnable retry = () -> {
+                        if (call.isCancelled()) {
+                            result.completeExceptionally(error);
+                        } else {
+                            attemptCommand(command, call, result);
+                        }
+                    };
+                    schedule(retry, Duration.ofMillis(delayMillis));
                     return;
                 }
             }

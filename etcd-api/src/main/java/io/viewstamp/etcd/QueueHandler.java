@@ -3,6 +3,7 @@ package io.viewstamp.etcd;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.viewstamp.client.UnavailableException;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
@@ -34,6 +35,9 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
 
     private static final Logger LOG = LoggerFactory.getLogger(QueueHandler.class);
 
+    /** Continuations run outside the gRPC context of the call. */
+    private @Nullable Context callContext;
+
     private ByteString name = ByteString.EMPTY;
 
     /** The key as this call wrote it; null before that. */
@@ -47,6 +51,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
 
     final void joinQueue(ByteString queueName, long lease, ByteString value) {
         name = queueName;
+        callContext = callContext == null ? Context.current() : callContext;
         if (lease == 0) {
             continueWith(
                     LeaseCalls.grantLease(
@@ -77,7 +82,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 .addSuccess(QueueCalls.selectKey(put.getKey()))
                 .addFailure(QueueCalls.selectKey(put.getKey()));
         CompletableFuture<CommandResult> write =
-                keyspace.execute(Command.newBuilder().setTxn(txn));
+                keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), requireNonNull(callContext));
         call.retainRequestUntil(write);
         Futures.onCompletion(
                 write,

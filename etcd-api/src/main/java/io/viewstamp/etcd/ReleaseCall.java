@@ -80,7 +80,7 @@ final class ReleaseCall {
     CompletableFuture<Etcd.TxnResponse> executeTxn(Etcd.TxnRequest request) {
         List<ByteString> keys = listDeletedCandidates(request);
         if (keys.isEmpty()) {
-            return KeyCalls.executeTxn(keyspace, request);
+            return KeyCalls.executeTxn(keyspace, request, keyspace::executeAfterGrantDelay);
         }
         TxnRequest.Builder guarded =
                 TxnRequest.newBuilder().addSuccess(TxnOperation.newBuilder().setTxn(NativeRequests.toTxn(request)));
@@ -104,7 +104,8 @@ final class ReleaseCall {
                 .thenCompose(result -> result.getSucceeded()
                         ? CompletableFuture.completedFuture(EtcdResponses.toTxn(
                                 result.getResults(0).getTxn(), keyspace.createHeader(result.getRevision())))
-                        : call.confirmNotCancelled().thenCompose(_ -> KeyCalls.executeTxn(keyspace, request)));
+                        : call.confirmNotCancelled()
+                                .thenCompose(_ -> KeyCalls.executeTxn(keyspace, request, keyspace::execute)));
     }
 
     /** Returns nothing for a nested or large transaction, which could not be enclosed in another. */

@@ -6,6 +6,9 @@ public final class FeatureGate {
 
     public static int getRequiredLevel(RequestOrBuilder request) {
         Command command = request.getWrite().getCommand();
+        if (command.getActivate().getLockDelayMillis() != 0) {
+            return 3;
+        }
         return usesManagedShardSets(command) || command.hasSetQuota() || request.hasListElections()
                 ? 2
                 : FeatureLevel.INITIAL;

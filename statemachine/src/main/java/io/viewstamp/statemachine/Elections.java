@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The elections and holds of a namespace; {@link ShardSets} decides the grants of those that are shards. A command
@@ -55,6 +56,13 @@ final class Elections {
     /** Includes the shards. */
     int getElectionCount() {
         return electionsByName.size();
+    }
+
+    /** Returns the hold with the lowest id that is at least {@code minId}. */
+    @Nullable
+    Hold findHoldFrom(long minId) {
+        Map.Entry<Long, Hold> entry = holds.ceilingEntry(minId);
+        return entry == null ? null : entry.getValue();
     }
 
     Collection<Hold> getHolds() {

@@ -1,57 +1,112 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
-import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The wait that keeps the leaders and lock holders of a group apart from those of its successor. Any ephemeral key may
  * be a lock, because the lock recipes of etcd's clients consist of ordinary transactions.
+ *
+ * <p>From feature level 3 the wait has two holds. The activation hold lasts at most {@link Limits#MAX_LOCK_TTL_MILLIS},
+ * and delays all grants, leases and ephemeral keys. The longer lock hold delays only {@link LockKeys#isAcquisition}.
  */
 final class GrantDelay {
+    /** The id of any other hold is an op-number. */
+    private static final long LOCK_HOLD_ID = 0;
+
     private static final int RETRY_DELAY_MILLIS = 1000;
 
     private GrantDelay() {}
 
-    /**
-     * Refuses, during the delay, a command that could give a lock a second holder. The refusal is the command's final
-     * result, so its code is none that a client retries with the same request number.
-     */
+    static void addHolds(NamespaceState state, long opNumber, ActivateRequest request) {
+        long delayMillis = request.getGrantDelayMillis();
+        if (state.hasFeatureLevel(3)) {
+            long lockDelayMillis = Math.max(delayMillis, request.getLockDelayMillis());
+            delayMillis = Math.min(delayMillis, Limits.MAX_LOCK_TTL_MILLIS);
+            if (lockDelayMillis > delayMillis) {
+                state.elections.addHold(new Hold(LOCK_HOLD_ID, lockDelayMillis, false));
+            }
+        }
+        if (delayMillis > 0) {
+            state.elections.addHold(new Hold(opNumber, delayMillis, true));
+        }
+    }
+
+    /** An activation can add two holds, of which {@code addedHold} is the last. */
+    static void startTimers(NamespaceState state, Hold addedHold, long nowNanos) {
+        addedHold.pollTimer(nowNanos);
+        Hold lockHold = findLockHold(state);
+        if (lockHold != null) {
+            lockHold.pollTimer(nowNanos);
+        }
+    }
+
+    /** Refuses, during the activation hold, a command that could give a lock a second holder. */
     static void checkElapsed(NamespaceState state) {
         Hold hold = findActivationHold(state);
         if (hold != null && state.hasFeatureLevel(2)) {
-            throw new RequestException(Failure.newBuilder()
-                    .setCode(FailureCode.FAILED_PRECONDITION)
-                    .setMessage("the namespace accepts no etcd lease and no ephemeral key for grant_delay_millis="
-                            + hold.durationMillis + " after its restore or forced recovery, while earlier locks expire")
-                    .setRetryDelayMillis(RETRY_DELAY_MILLIS)
-                    .build());
+            throw createRefusal("no etcd lease and no ephemeral key for grant_delay_millis=" + hold.durationMillis);
         }
+    }
+
+    /** Refuses the acquisition of a lock between the end of the activation hold and that of the lock hold. */
+    static void checkLockDelayElapsed(NamespaceState state) {
+        Hold hold = findLockHold(state);
+        if (hold != null && findActivationHold(state) == null) {
+            throw createRefusal(
+                    "no lock and no conditional put of an ephemeral key for lock_delay_millis=" + hold.durationMillis);
+        }
+    }
+
+    /** The refusal is the command's final result, so its code is none that a client retries with the same request number. */
+    private static RequestException createRefusal(String restriction) {
+        return new RequestException(Failure.newBuilder()
+                .setCode(FailureCode.FAILED_PRECONDITION)
+                .setMessage("the namespace accepts " + restriction
+                        + " after its restore or forced recovery, while earlier locks expire")
+                .setRetryDelayMillis(RETRY_DELAY_MILLIS)
+                .build());
     }
 
     /** Returns the milliseconds for which a client may rely on the grants and ephemeral keys of a sealed state. */
     static long computeAfterSeal(NamespaceState state) {
         long delayMillis = Math.max(state.elections.getLongestGrantTtlMillis(), computeForLongLocks(state));
+        long maxTtlMillis = getMaxCountedTtlMillis(state);
         for (Session session : state.sessions.getSessions()) {
             if (!state.keys.getSessionKeys(session.id).isEmpty()) {
-                delayMillis = Math.max(delayMillis, session.getLockWaitMillis());
+                delayMillis = Math.max(
+                        delayMillis,
+                        session.ttlMillis <= maxTtlMillis ? session.ttlMillis : Limits.MAX_CANDIDATE_TTL_MILLIS);
             }
         }
-        return delayMillis;
+        return Math.min(delayMillis, RequestValidator.MAX_GRANT_DELAY_MILLIS);
     }
 
-    /** Returns the same for a state whose later entries are unknown, in which any session may have acquired a lock. */
+    /**
+     * Returns the same for a state whose later entries are unknown, in which any session may have acquired a lock, and
+     * an earlier holder may have acquired its lock again with a new session.
+     */
     static long computeWithoutSeal(NamespaceState state) {
-        long delayMillis = Math.max(Limits.MAX_CANDIDATE_TTL_MILLIS, state.sessions.getLongestLockWaitMillis());
+        long delayMillis = Math.clamp(
+                state.sessions.maxLockTtlMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, Limits.MAX_LOCK_TTL_MILLIS);
+        delayMillis = Math.max(delayMillis, state.sessions.getLongestTtlMillis(getMaxCountedTtlMillis(state)));
         delayMillis = Math.max(delayMillis, computeForLongLocks(state));
-        Hold hold = findActivationHold(state);
-        return hold == null ? delayMillis : Math.max(delayMillis, hold.durationMillis);
+        Hold lockHold = findLockHold(state);
+        Hold hold = lockHold == null ? findActivationHold(state) : lockHold;
+        delayMillis = Math.max(delayMillis, hold == null ? 0 : hold.durationMillis);
+        return Math.min(delayMillis, RequestValidator.MAX_GRANT_DELAY_MILLIS);
     }
 
-    /** A long TTL usually expires data, and counts in full only if one of the session's keys is known to be a lock. */
+    /** A longer TTL expires data, such as Kubernetes events after an hour; waiting for it would be an outage. */
+    private static long getMaxCountedTtlMillis(NamespaceState state) {
+        return Math.max(Limits.MAX_LOCK_TTL_MILLIS, state.sessions.maxLockTtlMillis);
+    }
+
+    /** Covers the locks of known recipes that were acquired below feature level 3. */
     private static long computeForLongLocks(NamespaceState state) {
         return !state.sessions.hasLongSessions()
                 ? 0
@@ -61,15 +116,19 @@ final class GrantDelay {
                         .longStream()
                         .mapToObj(sessionId -> state.sessions.findSession(sessionId, 0))
                         .filter(Objects::nonNull)
-                        .mapToLong(session -> Math.min(session.ttlMillis, RequestValidator.MAX_GRANT_DELAY_MILLIS))
+                        .mapToLong(session -> session.ttlMillis)
                         .max()
                         .orElse(0);
     }
 
-    /** Holds are ordered by op-number, and none precedes the activation. */
+    private static @Nullable Hold findLockHold(NamespaceState state) {
+        Hold hold = state.elections.findHoldFrom(LOCK_HOLD_ID);
+        return hold != null && hold.id == LOCK_HOLD_ID ? hold : null;
+    }
+
+    /** No op-number precedes that of the activation. */
     private static @Nullable Hold findActivationHold(NamespaceState state) {
-        Collection<Hold> holds = state.elections.getHolds();
-        Hold first = holds.isEmpty() ? null : holds.iterator().next();
-        return first != null && first.coversAllElections ? first : null;
+        Hold hold = state.elections.findHoldFrom(LOCK_HOLD_ID + 1);
+        return hold != null && hold.coversAllElections ? hold : null;
     }
 }

@@ -1,15 +1,24 @@
 package io.viewstamp.statemachine;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds the sessions that have a key of a known lock recipe: NAME/LEASE, as in etcd's own locks and elections, or
- * /locks/NAME, as in python-etcd3. No replicated state depends on it.
+ * /locks/NAME, as in python-etcd3. No replicated state depends on this index.
  */
 final class LockKeys {
     private static final ByteString PYTHON_PREFIX = ByteString.copyFromUtf8("/locks/");
+
+    /** Of the objects that Kubernetes stores with a lease: in protobuf, encrypted, or in JSON. */
+    private static final List<ByteString> KUBERNETES_PREFIXES = Stream.of(
+                    "k8s\0", "k8s:enc:", "{\"kind\":\"Event\"", "{\"kind\":\"Endpoints\"")
+            .map(ByteString::copyFromUtf8)
+            .toList();
 
     private final Long2IntOpenHashMap countsBySessionId = new Long2IntOpenHashMap(0);
 
@@ -29,9 +38,20 @@ final class LockKeys {
         return countsBySessionId.keySet();
     }
 
+    /**
+     * Returns true if a put with a session may acquire a lock. Any conditional put can, as that of npm's etcd3 does.
+     * The execution of log entries depends on the result, so a change needs a new feature level.
+     */
+    static boolean isAcquisition(byte[] key, ByteString value, long sessionId, boolean isConditional) {
+        return (isConditional && KUBERNETES_PREFIXES.stream().noneMatch(value::startsWith))
+                || matchesRecipe(UnsafeByteOperations.unsafeWrap(key), sessionId);
+    }
+
     private static boolean isLock(byte[] record) {
-        ByteString key = Records.getKey(record);
-        long sessionId = Records.getSessionId(record);
+        return matchesRecipe(Records.getKey(record), Records.getSessionId(record));
+    }
+
+    private static boolean matchesRecipe(ByteString key, long sessionId) {
         return key.startsWith(PYTHON_PREFIX)
                 || key.endsWith(ByteString.copyFromUtf8("/" + Long.toHexString(sessionId)));
     }

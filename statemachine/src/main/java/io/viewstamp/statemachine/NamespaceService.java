@@ -113,7 +113,7 @@ public final class NamespaceService implements GroupService {
         pins.removePinsBefore(state.keys.getCompactRevision());
         state.shardSets.timers.setDeadlines(context);
         if (state.effects.addedHold != null) {
-            state.effects.addedHold.pollTimer(context.getNanoTime());
+            GrantDelay.startTimers(state, state.effects.addedHold, context.getNanoTime());
         }
         return !state.isSuspended();
     }

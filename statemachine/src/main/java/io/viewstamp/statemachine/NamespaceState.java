@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
@@ -170,7 +171,7 @@ final class NamespaceState {
                 elections.checkFence(write.fence());
             }
             if (succeeds) {
-                checkKeyOwner(write.sessionId());
+                checkKeyOwner(write.key(), write.value(), write.sessionId(), write.isConditional());
                 keys.put(write.key(), previous, write.value(), write.sessionId());
                 checkQuota();
             }
@@ -312,10 +313,19 @@ final class NamespaceState {
     }
 
     /** @throws RequestException unless a put may attach its key to {@code sessionId}, which is 0 for none */
-    void checkKeyOwner(long sessionId) {
-        if (sessionId != 0) {
-            sessions.getSession(sessionId, 0);
-            GrantDelay.checkElapsed(this);
+    void checkKeyOwner(byte[] key, ByteString value, long sessionId, boolean isConditional) {
+        if (sessionId == 0) {
+            return;
+        }
+        boolean isLock = hasFeatureLevel(3) && LockKeys.isAcquisition(key, value, sessionId, isConditional);
+        if (isLock) {
+            // As behind a holder, a candidate whose lease has expired waits before it learns of that.
+            GrantDelay.checkLockDelayElapsed(this);
+        }
+        Session session = sessions.getSession(sessionId, 0);
+        GrantDelay.checkElapsed(this);
+        if (isLock) {
+            sessions.maxLockTtlMillis = Math.max(sessions.maxLockTtlMillis, session.ttlMillis);
         }
     }
 
@@ -341,7 +351,8 @@ final class NamespaceState {
     private void executeCommand(long opNumber, LogEntry entry, CommandResult.Builder result) {
         Command command = entry.getWrite().getCommand();
         switch (command.getBodyCase()) {
-            case PUT -> result.setPut(Transaction.putKey(this, command.getPut(), new ResponseLimit(settings), budget));
+            case PUT ->
+                result.setPut(Transaction.putKey(this, command.getPut(), false, new ResponseLimit(settings), budget));
             case DELETE_RANGE ->
                 advanceTask(
                         () -> new RangeDeletion(keys, command.getDeleteRange(), new ResponseLimit(settings)),
@@ -496,9 +507,7 @@ final class NamespaceState {
         advanceRevisionTo(request.getStartRevision());
         // After a restore the start revision is large, so the ids of the former group's sessions are not reused.
         sessions.nextSessionId = keys.getRevision();
-        if (request.getGrantDelayMillis() > 0) {
-            elections.addHold(new Hold(opNumber, request.getGrantDelayMillis(), true));
-        }
+        GrantDelay.addHolds(this, opNumber, request);
     }
 
     private void advanceRevisionTo(long minRevision) {

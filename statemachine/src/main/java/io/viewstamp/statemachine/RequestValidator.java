@@ -146,6 +146,7 @@ final class RequestValidator {
                 checkBounds("start_revision", command.getActivate().getStartRevision(), 1, MAX_START_REVISION);
                 checkBounds(
                         "grant_delay_millis", command.getActivate().getGrantDelayMillis(), 0, MAX_GRANT_DELAY_MILLIS);
+                checkBounds("lock_delay_millis", command.getActivate().getLockDelayMillis(), 0, MAX_GRANT_DELAY_MILLIS);
                 checkBounds("quota_bytes", command.getActivate().getQuotaBytes(), 0, Long.MAX_VALUE);
             }
             case REGISTER_CLIENT, UNREGISTER_CLIENT, CLOSE_SESSION, REVOKE_SESSION, SEAL -> {}

@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine;
 
-import io.viewstamp.protocol.Limits;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -26,12 +25,6 @@ final class Session {
         this.id = id;
         this.generation = generation;
         this.ttlMillis = ttlMillis;
-    }
-
-    /** Returns how long a successor of the namespace waits for the locks that this session may hold. */
-    long getLockWaitMillis() {
-        // A longer TTL expires data, such as Kubernetes events after an hour; waiting for it would be an outage.
-        return ttlMillis <= Limits.MAX_LOCK_TTL_MILLIS ? ttlMillis : Limits.MAX_CANDIDATE_TTL_MILLIS;
     }
 
     List<Election> getOwnedShards(ShardSet shardSet) {

@@ -23,11 +23,13 @@ final class SessionTable {
 
     private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>();
 
-    private final TreeMap<Long, Integer> sessionCountsByLockWait = new TreeMap<>();
+    private final TreeMap<Long, Integer> sessionCountsByTtl = new TreeMap<>();
 
     private int idleSessionCount;
-    private int longSessionCount;
     long nextSessionId = 1;
+
+    /** From feature level 3: the longest TTL of any session that has acquired a lock, also if it has ended. */
+    long maxLockTtlMillis;
 
     /** A lower bound of the total time for which primaries have served. */
     long servingClockMillis;
@@ -93,26 +95,25 @@ final class SessionTable {
             throw new IllegalStateException("session_id=" + added.id + " is added twice");
         }
         orderedSessions.addLast(added);
-        sessionCountsByLockWait.merge(added.getLockWaitMillis(), 1, Integer::sum);
-        longSessionCount += added.ttlMillis > Limits.MAX_LOCK_TTL_MILLIS ? 1 : 0;
+        sessionCountsByTtl.merge(added.ttlMillis, 1, Integer::sum);
     }
 
     /** Returns true if a TTL exceeds {@link Limits#MAX_LOCK_TTL_MILLIS}. */
     boolean hasLongSessions() {
-        return longSessionCount > 0;
+        return sessionCountsByTtl.higherKey(Limits.MAX_LOCK_TTL_MILLIS) != null;
     }
 
-    long getLongestLockWaitMillis() {
-        return sessionCountsByLockWait.isEmpty() ? 0 : sessionCountsByLockWait.lastKey();
+    /** Returns the longest TTL that is at most {@code maxTtlMillis}, or 0. */
+    long getLongestTtlMillis(long maxTtlMillis) {
+        Long ttlMillis = sessionCountsByTtl.floorKey(maxTtlMillis);
+        return ttlMillis == null ? 0 : ttlMillis;
     }
 
     void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);
         orderedSessions.markEnded(session);
-        longSessionCount -= session.ttlMillis > Limits.MAX_LOCK_TTL_MILLIS ? 1 : 0;
-        sessionCountsByLockWait.computeIfPresent(
-                session.getLockWaitMillis(), (_, count) -> count == 1 ? null : count - 1);
+        sessionCountsByTtl.computeIfPresent(session.ttlMillis, (_, count) -> count == 1 ? null : count - 1);
     }
 
     void markAllIdle() {
@@ -146,12 +147,14 @@ final class SessionTable {
     Consumer<SnapshotHeader.Builder> captureState() {
         boolean capturedIncomplete = areLateMarksIncomplete;
         long capturedNextId = nextSessionId;
+        long capturedLockTtlMillis = maxLockTtlMillis;
         long capturedClockMillis = servingClockMillis;
         Session[] captured = orderedSessions.toArray(new Session[0]);
         long[] idleSinceMillis = new long[captured.length];
         Arrays.setAll(idleSinceMillis, index -> captured[index].idleSinceMillis);
         return header -> {
             header.setNextSessionId(capturedNextId)
+                    .setMaxLockTtlMillis(capturedLockTtlMillis)
                     .setServingClockMillis(capturedClockMillis)
                     .setLateMarksIncomplete(capturedIncomplete);
             for (int index = 0; index < captured.length; index++) {
@@ -166,6 +169,7 @@ final class SessionTable {
 
     void restoreState(SnapshotHeader header) {
         nextSessionId = header.getNextSessionId();
+        maxLockTtlMillis = header.getMaxLockTtlMillis();
         areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {

@@ -31,7 +31,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
         this.state = state;
         this.reader = reader;
         this.limit = new ResponseLimit(state.settings);
-        this.root = new Branch(request);
+        this.root = new Branch(request, false);
         evaluateFences(request);
     }
 
@@ -58,6 +58,8 @@ final class Transaction implements ResumableTask<TxnResponse> {
     /** The progress of the transaction, or of a nested one. */
     private final class Branch implements ResumableTask<TxnResponse> {
         private final TxnRequest request;
+        // This transaction or an enclosing one compares a key.
+        private final boolean isConditional;
         private final TxnResponse.Builder response = TxnResponse.newBuilder().setSucceeded(true);
         private final ArrayDeque<Branch> nestedBranches = new ArrayDeque<>(0);
         private int evaluatedCompareCount;
@@ -66,8 +68,13 @@ final class Transaction implements ResumableTask<TxnResponse> {
         private @Nullable ResumableTask<Boolean> comparison;
         private @Nullable ResumableTask<TxnOperationResult.Builder> operation;
 
-        Branch(TxnRequest request) {
+        Branch(TxnRequest request, boolean isParentConditional) {
             this.request = request;
+            boolean comparesKey = isParentConditional;
+            for (int index = 0; !comparesKey && index < request.getComparesCount(); index++) {
+                comparesKey = !request.getCompares(index).hasFence();
+            }
+            this.isConditional = comparesKey;
         }
 
         private List<TxnOperation> getOperations() {
@@ -93,7 +100,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
                 isChosen = visitedOperationCount == getOperations().size();
                 TxnOperation visited = isChosen ? null : getOperations().get(visitedOperationCount++);
                 if (visited != null && visited.hasTxn()) {
-                    nestedBranches.add(new Branch(visited.getTxn()));
+                    nestedBranches.add(new Branch(visited.getTxn(), isConditional));
                 }
             }
             return isChosen;
@@ -119,7 +126,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
             TxnOperationResult.Builder result = TxnOperationResult.newBuilder();
             return switch (next.getBodyCase()) {
                 case RANGE -> new RangeRead(reader, next.getRange(), limit).mapResult(result::setRange);
-                case PUT -> budget -> result.setPut(putKey(state, next.getPut(), limit, budget));
+                case PUT -> budget -> result.setPut(putKey(state, next.getPut(), isConditional, limit, budget));
                 case DELETE_RANGE ->
                     new RangeDeletion(state.keys, next.getDeleteRange(), limit).mapResult(result::setDeleteRange);
                 case TXN -> nestedBranches.remove().mapResult(result::setTxn);
@@ -128,12 +135,13 @@ final class Transaction implements ResumableTask<TxnResponse> {
         }
     }
 
-    static PutResponse putKey(NamespaceState state, PutRequest request, ResponseLimit limit, WorkBudget budget) {
+    static PutResponse putKey(
+            NamespaceState state, PutRequest request, boolean isConditional, ResponseLimit limit, WorkBudget budget) {
         byte[] key = request.getKey().toByteArray();
         byte[] previous = state.keys.tree.get(key);
         ByteString value = request.getValue();
         long sessionId = request.getSessionId();
-        state.checkKeyOwner(sessionId);
+        state.checkKeyOwner(key, value, sessionId, isConditional);
         if (request.getKeepValue() || request.getKeepSession()) {
             if (previous == null) {
                 throw new RequestException(

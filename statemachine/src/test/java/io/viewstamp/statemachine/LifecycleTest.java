@@ -68,6 +68,34 @@ class LifecycleTest {
     }
 
     @Test
+    void lockHoldAndLongestLockTtlSurviveASnapshot() throws IOException {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        Command.Builder activation = activate(1, 1000, 0);
+        activation.getActivateBuilder().setLockDelayMillis(3000);
+        group.execute(activation);
+        long sessionId = group.openSession(400_000);
+        Command.Builder acquisition = executeAll(putEphemeral("truck", "owner", sessionId));
+        acquisition
+                .getTxnBuilder()
+                .addComparesBuilder()
+                .setKey(toBytes("truck"))
+                .setCreateRevision(0);
+        group.restoreBackup();
+        group.changeView(true, 0);
+
+        group.advanceTime(2980);
+        group.execute(putEphemeral("data", "", sessionId));
+        assertThat(group.getFailureCode(acquisition)).isEqualTo(FailureCode.FAILED_PRECONDITION);
+        group.advanceTime(60);
+        group.execute(acquisition);
+
+        group.restoreBackup();
+        group.changeView(true, 0);
+        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
+                .isEqualTo(400_000);
+    }
+
+    @Test
     void sealFailsRequestsThatArrivedBeforeIt() {
         TestGroup group = TestGroup.createActive();
         long leaderId = group.openSession(2000);

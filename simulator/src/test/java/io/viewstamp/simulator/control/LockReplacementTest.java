@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +31,9 @@ class LockReplacementTest {
 
     private ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
     private long nextLeaseId = 0xabc0;
+    private long ttlMillis = TTL_MILLIS;
+    private boolean isConditional;
+    private String value = "";
 
     @Test
     void deletionWaitsForALockWithALongTtl() {
@@ -63,14 +73,93 @@ class LockReplacementTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A lock with a TTL above 5 minutes and a key of no known recipe gets a second holder after its namespace is replaced")
-    void forcedRecoveryWaitsForALongLockWithAnyKey() {
+    void deletionWaitsForAConditionalLockWithAnyKey() {
+        isConditional = true;
+        assertThat(tryLock(createNamespace(), "truck")).isTrue();
+
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
+    }
+
+    @Test
+    void forcedRecoveryWaitsForAConditionalLockWithAnyKey() {
+        isConditional = true;
         forcedRecoveryWaitsForALockWithALongTtl("truck");
     }
 
     @Test
-    @ExpectedFailure("A lock with a TTL above 60 s that the backup or the survivor does not know gets a second holder")
+    @ExpectedFailure(
+            "A lock of a plain put, with a TTL above 5 minutes and a key of no known recipe, gets a second holder")
+    void forcedRecoveryWaitsForALongLockWithAnyKey() {
+        forcedRecoveryWaitsForALockWithALongTtl("truck");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k8s\0event", "k8s:enc:aescbc:v1:key1:", "{\"kind\":\"Event\",\"apiVersion\":\"v1\"}"})
+    void deletionDoesNotWaitForKubernetesEvents(String event) {
+        isConditional = true;
+        value = event;
+        assertThat(tryLock(createNamespace(), "/registry/events/default/pod")).isTrue();
+
+        assertThat(measureDeletionMillis()).isLessThan(2 * Limits.MAX_CANDIDATE_TTL_MILLIS);
+    }
+
+    @Test
+    void restoreInAnotherClusterDelaysOnlyLocksForTheLongestLockTtl() {
+        long groupId = restoreEmptyBackup();
+        long restoreMillis = cluster.getNowMillis();
+
+        cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 5_000);
+        assertThat(cluster.campaign(groupId, 10_000)).isPositive();
+        assertThat(tryLock(groupId, "services/instance")).as("a plain put").isTrue();
+        isConditional = true;
+        value = "k8s\0event";
+        assertThat(tryLock(groupId, "/registry/events/default/pod")).isTrue();
+        value = "";
+        cluster.runForMillis(restoreMillis + Limits.MAX_LOCK_TTL_MILLIS - 3_000 - cluster.getNowMillis());
+        assertThat(tryLock(groupId, "truck"))
+                .as("a second holder within the TTL")
+                .isFalse();
+        cluster.runForMillis(6_000);
+        assertThat(tryLock(groupId, "truck")).isTrue();
+    }
+
+    @Test
+    void lockDelayOutlastsARestartAndADeletion() {
+        long groupId = restoreEmptyBackup();
+        long restoreMillis = cluster.getNowMillis();
+        cluster.runForMillis(100_000);
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).requestStop());
+        cluster.waitUntil(
+                "all nodes have stopped",
+                () -> cluster.getNodeNames().stream()
+                        .noneMatch(node -> cluster.getNode(node).isRunning()));
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).start());
+        cluster.waitUntilHealthy("orders");
+
+        assertThat(tryLock(groupId, "truck/%x")).isFalse();
+        long elapsedMillis = cluster.getNowMillis() - restoreMillis;
+        assertThat(elapsedMillis + measureDeletionMillis()).isGreaterThan(Limits.MAX_LOCK_TTL_MILLIS);
+    }
+
+    @Test
+    void forcedRecoveryWaitsForAMissedLockWithTheTtlOfAnEarlierOne() {
+        ttlMillis = 200_000;
+        long groupId = createNamespace();
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+        cluster.runForMillis(2 * ttlMillis);
+
+        assertForcedRecoveryWaitsForAMissedLock(groupId);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A namespace's first lock with a TTL above 60 s gets a second holder if the survivor has missed it")
+    void forcedRecoveryWaitsForAMissedLockWithANewTtl() {
+        assertForcedRecoveryWaitsForAMissedLock(createNamespace());
+    }
+
+    @Test
+    @ExpectedFailure("A lock with a TTL above 5 minutes that the backup does not know gets a second holder")
     void restoreWaitsForALockThatWasTakenAfterTheBackup() {
         assertThat(tryLock(createNamespace(), "truck/%x")).isTrue();
         cluster = ScriptedCluster.startInitialized(3, 2);
@@ -113,6 +202,34 @@ class LockReplacementTest {
         assertThat(tryLock(groupId, "truck/%x")).isTrue();
     }
 
+    private void assertForcedRecoveryWaitsForAMissedLock(long oldGroupId) {
+        cluster.getNode("n3").kill();
+        assertThat(tryLock(oldGroupId, "truck/%x")).isTrue();
+        long lockMillis = cluster.getNowMillis();
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.getNode("n3").start();
+        cluster.runForMillis(10_000);
+
+        long groupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        cluster.runForMillis(lockMillis + ttlMillis - cluster.getNowMillis());
+        assertThat(tryLock(groupId, "truck/%x"))
+                .as("a second holder within the TTL")
+                .isFalse();
+        cluster.runForMillis(60_000);
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+    }
+
+    private long measureDeletionMillis() {
+        long startMillis = cluster.getNowMillis();
+        CompletableFuture<Response> deletion =
+                cluster.sendAdmin("n1", Requests.delete("orders").setTimeoutMillis(600_000));
+        cluster.scheduler.runUntil(deletion::isDone, 600 * Scheduler.SECOND);
+        ScriptedCluster.requireSuccess(cluster.await(deletion));
+        return cluster.getNowMillis() - startMillis;
+    }
+
     private long createNamespace() {
         return cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
     }
@@ -135,9 +252,15 @@ class LockReplacementTest {
         long leaseId = nextLeaseId++;
         Command.Builder open = Command.newBuilder()
                 .setOpenSession(
-                        OpenSessionRequest.newBuilder().setSessionId(leaseId).setTtlMillis(TTL_MILLIS));
-        Request.Builder put = Requests.put(keyFormat.formatted(leaseId), "");
-        put.getWriteBuilder().getCommandBuilder().getPutBuilder().setSessionId(leaseId);
+                        OpenSessionRequest.newBuilder().setSessionId(leaseId).setTtlMillis(ttlMillis));
+        Request.Builder put = Requests.put(keyFormat.formatted(leaseId), value);
+        Command.Builder command = put.getWriteBuilder().getCommandBuilder();
+        PutRequest key = command.getPutBuilder().setSessionId(leaseId).build();
+        if (isConditional) {
+            command.setTxn(TxnRequest.newBuilder()
+                    .addCompares(Compare.newBuilder().setKey(key.getKey()).setCreateRevision(0))
+                    .addSuccess(TxnOperation.newBuilder().setPut(key)));
+        }
         return !cluster.callGroup(groupId, Requests.write(open)).hasFailure()
                 && !cluster.callGroup(groupId, put).hasFailure();
     }

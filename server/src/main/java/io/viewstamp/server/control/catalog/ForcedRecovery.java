@@ -142,7 +142,8 @@ final class ForcedRecovery {
                                         filled,
                                         lifecycle.computeStartRevision(
                                                 filled, info.getRevision() + LOST_REVISION_MARGIN),
-                                        grantDelayMillis);
+                                        grantDelayMillis,
+                                        0);
                             });
                 });
     }

@@ -120,7 +120,7 @@ final class NamespaceLifecycle {
                     long startRevision = record.getSealedRevision() == 0 ? 1 : record.getSealedRevision() + 2;
                     // A rebuilt catalog lacks the sealed revisions.
                     return commitActive(
-                            started, store.isRebuilt() ? computeStartRevision(started, 0) : startRevision, 0);
+                            started, store.isRebuilt() ? computeStartRevision(started, 0) : startRevision, 0, 0);
                 });
     }
 
@@ -137,16 +137,22 @@ final class NamespaceLifecycle {
         }
         // A deletion has waited for the leaders of all earlier groups of this name in this cluster, and for no others.
         BackupSource source = request.getSource();
-        CompletableFuture<Boolean> sourceSealed =
-                source.getClusterId() != context.directory().getClusterId() || record.getSealEstimated()
-                        ? completedFuture(false)
-                        : store.read(source.getNamespace())
-                                .thenApply(sourceEntry -> hasAwaitedLocks(sourceEntry.record(), request));
-        return sourceSealed.thenCompose(isSealed -> {
+        CompletableFuture<NamespaceRecord> knownSource =
+                source.getClusterId() == context.directory().getClusterId()
+                        ? store.read(source.getNamespace()).thenApply(Entry::record)
+                        : completedFuture(NamespaceRecord.getDefaultInstance());
+        return knownSource.thenCompose(sourceRecord -> {
+            boolean isSealed = !record.getSealEstimated() && hasAwaitedLocks(sourceRecord, request);
             long grantDelayMillis = isSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis());
+            // A backup of any age lacks the later locks. No wait can cover those of a source that still exists.
+            boolean delaysLocks = !isSealed && !sourceRecord.hasActive();
+            long lockDelayMillis = delaysLocks && isSupportedByAllNodes(3) ? Limits.MAX_LOCK_TTL_MILLIS : 0;
             return awaitLocksAtInitialLevel(entry, grantDelayMillis)
                     .thenCompose(_ -> commitActive(
-                            entry, computeStartRevision(entry, request.getBackupRevision()), grantDelayMillis));
+                            entry,
+                            computeStartRevision(entry, request.getBackupRevision()),
+                            grantDelayMillis,
+                            lockDelayMillis));
         });
     }
 
@@ -163,9 +169,7 @@ final class NamespaceLifecycle {
 
     /** A group of feature level 1 accepts locks during its grant delay, so it must not be activated before that ends. */
     CompletableFuture<Empty> awaitLocksAtInitialLevel(Entry entry, long grantDelayMillis) {
-        if (grantDelayMillis == 0
-                || context.getNodeNames().stream()
-                        .allMatch(node -> context.requireMember(node).featureLevel() > FeatureLevel.INITIAL)) {
+        if (grantDelayMillis == 0 || isSupportedByAllNodes(FeatureLevel.INITIAL + 1)) {
             return Futures.completeEmpty();
         }
         LOG.warn(
@@ -173,6 +177,11 @@ final class NamespaceLifecycle {
                 entry.namespace(),
                 addClockDrift(grantDelayMillis));
         return context.scheduler().sleep(addClockDrift(grantDelayMillis));
+    }
+
+    private boolean isSupportedByAllNodes(int featureLevel) {
+        return context.getNodeNames().stream()
+                .allMatch(node -> context.requireMember(node).featureLevel() >= featureLevel);
     }
 
     static long addClockDrift(long waitMillis) {
@@ -249,7 +258,8 @@ final class NamespaceLifecycle {
     }
 
     /** Commits ACTIVE for the pending group, which deletes the group that it replaces, and activates it. */
-    CompletableFuture<Entry> commitActive(Entry entry, long startRevision, long grantDelayMillis) {
+    CompletableFuture<Entry> commitActive(
+            Entry entry, long startRevision, long grantDelayMillis, long lockDelayMillis) {
         PendingGroup pending = entry.record().getPending();
         ActiveGroup.Builder active = ActiveGroup.newBuilder()
                 .setGroupId(pending.getGroupId())
@@ -258,6 +268,7 @@ final class NamespaceLifecycle {
                 .setActivation(ActivateRequest.newBuilder()
                         .setStartRevision(startRevision)
                         .setGrantDelayMillis(grantDelayMillis)
+                        .setLockDelayMillis(lockDelayMillis)
                         .setQuotaBytes(pending.getQuotaBytes()));
         NamespaceRecord.Builder update = entry.record().hasActive()
                 ? RequestHistory.addReplacement(entry.record()).setUnsealedRevisionLimit(startRevision)
