@@ -17,17 +17,23 @@ member could tell the two apart, and it would end fault tolerance at a restart.
 `replacedMajorityOfAllNodesRefusesClientsAfterARestartBehindAPartition` is expected to fail.
 
 **Cost.** A group whose reachable members have all restarted together serves only once one of them reaches a majority of all
-nodes.
+nodes, or the catalog.
 
-**Safety and availability conflict here.** If half or more of all nodes are down, such a group waits although it has its own
+**Safety and availability conflict here.** If half or more of all nodes are down, and the catalog too, such a group waits although it has its own
 majority, so a namespace then depends on nodes that are not its members. The loss of the catalog's majority alone causes no wait,
 and neither does a failover or a restart of one member at a time. Narrower rules were rejected:
 
 - *All members together suffice.* A group whose members have all been removed can be replaced, and all of them can return.
 - *Half of the nodes suffice.* A forced recovery would then need more than half, and 0.2.0 recovers with three of six.
 
-**Members of 0.2.0 do not wait** (by reading). One that is the primary serves the replaced group, and an upgraded member takes its reply
-for a confirmation. No change to this version can stop a majority of such members.
+**The catalog also confirms a group,** after 2 s without a majority. A forced recovery records its pending group before any other step, so a
+linearizable read that finds the group active, with nothing pending, proves that none has begun. A replaced catalog is itself unconfirmed
+and answers nothing, unless one of its members kept running behind the partition, which is outside the fault model
+(`ForcedRecoveryTest.catalogConfirmsARestartedGroupWhileHalfOfTheNodesAreDown`, `replacedCatalogConfirmsNoReplacedGroup`).
+
+**Members of 0.2.0 do not wait.** One that is the primary serves the replaced group, and no change to this version can stop it. An upgraded
+member also took the reply of such a member for a confirmation, and counted nodes of 0.2.0 toward its majority although they send no gossip
+state. It now accepts no confirmation from them, and deletes a group that their reply reports as deleted (`GroupSuspensionsTest`).
 
 **The first fix exempted the catalog.** An independent tester (a model) then had a replaced catalog create a second group of a name
 and acknowledge a deletion. An unconfirmed catalog now answers nothing and runs no workflow

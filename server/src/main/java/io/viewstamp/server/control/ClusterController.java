@@ -18,6 +18,7 @@ import io.viewstamp.server.api.NodeHealth;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.control.admin.RequestHandler;
 import io.viewstamp.server.control.catalog.CatalogAcceptor;
+import io.viewstamp.server.control.catalog.CatalogClient;
 import io.viewstamp.server.control.catalog.CatalogHost;
 import io.viewstamp.server.control.catalog.GroupStarter;
 import io.viewstamp.server.control.cluster.ControlContext;
@@ -66,7 +67,8 @@ public final class ClusterController implements ControlPlane {
         this.context = new ControlContext(identity, manager, scheduler, rpc);
         GroupStarter starter = new GroupStarter(context, dataPlane);
         this.acceptor = new CatalogAcceptor(context, dataPlane);
-        this.suspensions = new GroupSuspensions(context, dataPlane, this::reconcileCatalogSoon);
+        this.suspensions = new GroupSuspensions(
+                context, dataPlane, new CatalogClient(context)::confirmGroups, this::reconcileCatalogSoon);
         this.catalogHost = new CatalogHost(context, dataPlane, starter, suspensions);
 
         this.callHandler = new CallHandler(context, dataPlane, acceptor, starter, catalogHost, suspensions);
@@ -123,7 +125,7 @@ public final class ClusterController implements ControlPlane {
 
     @Override
     public CompletableFuture<ClusterStatus> getClusterStatus() {
-        return new StatusReporter(context).getStatus(null, false);
+        return new StatusReporter(context).getStatus(null, false, Long.MAX_VALUE);
     }
 
     @Override

@@ -35,7 +35,6 @@ class ControlLimitsTest {
     }
 
     @Test
-    @ExpectedFailure("Status reports a live node's replicas as unreachable if its reply takes over a second")
     void statusWaitsForASlowNode() {
         ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
         cluster.run("n1", Requests.move("default", "n4", "n5", "n6"));

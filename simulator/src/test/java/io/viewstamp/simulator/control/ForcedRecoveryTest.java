@@ -26,7 +26,7 @@ class ForcedRecoveryTest {
         long groupId = createNamespaceAndKillMajority(cluster);
         cluster.run("n3", Requests.forceRecovery("orders"));
 
-        assertRefusalBehindPartition(cluster, groupId);
+        assertRefusalBehindPartition(cluster, groupId, "n1", "n2");
 
         assertThat(cluster.getStatus("n1", "orders").getWaitingFor()).contains("a majority of all nodes");
         cluster.partition();
@@ -47,7 +47,7 @@ class ForcedRecoveryTest {
         cluster.runForMillis(10_000);
         List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
 
-        assertRefusalBehindPartition(cluster, groupId);
+        assertRefusalBehindPartition(cluster, groupId, "n1", "n2");
     }
 
     @ParameterizedTest
@@ -107,6 +107,38 @@ class ForcedRecoveryTest {
         assertThat(cluster.put(groupId, "key", "value")).isPositive();
     }
 
+    @Test
+    void catalogConfirmsARestartedGroupWhileHalfOfTheNodesAreDown() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        long groupId = createNamespaceAndKillMajority(cluster);
+        List.of("n3", "n6", "n7", "n8").forEach(node -> cluster.getNode(node).kill());
+
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.offer(groupId, List.of("n1", "n2"), Requests.put("key", "new"))
+                        .hasWrite())
+                .isTrue();
+    }
+
+    @Test
+    void replacedCatalogConfirmsNoReplacedGroup() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        long groupId = createNamespaceAndKillMajority(cluster);
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        cluster.addNode("n9", List.of("n3"));
+        cluster.runForMillis(10_000);
+        List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
+
+        assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n4", "n5");
+    }
+
+    private static ScriptedCluster startWithCatalogApartFromReturningNodes() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(8, 1);
+        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
+        return cluster;
+    }
+
     private static long createNamespaceAndKillMajority(ScriptedCluster cluster) {
         long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))
                 .getRoute()
@@ -118,9 +150,9 @@ class ForcedRecoveryTest {
         return groupId;
     }
 
-    private static void assertRefusalBehindPartition(ScriptedCluster cluster, long groupId) {
-        cluster.partition("n1", "n2");
-        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+    private static void assertRefusalBehindPartition(ScriptedCluster cluster, long groupId, String... nodes) {
+        cluster.partition(nodes);
+        List.of(nodes).forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(15_000);
         for (Request.Builder request : List.of(Requests.get("key"), Requests.put("key", "lost"))) {
             assertThat(cluster.offer(groupId, List.of("n1", "n2"), request).hasFailure())
@@ -129,8 +161,9 @@ class ForcedRecoveryTest {
         }
     }
 
-    @Test
-    void restartedPrimaryWinsOverABackupThatHasFetchedAPartOfItsWrites() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedPrimaryWinsOverABackupThatHasFetchedAPartOfItsWrites(boolean changesView) {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
         cluster.run("n1", Requests.move("_catalog", "n1", "n3", "n6"));
         long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3", "n4", "n5"))
@@ -153,14 +186,18 @@ class ForcedRecoveryTest {
         assertThat(cluster.scheduler.runUntil(
                         () -> backup.getLargestCommandBytes() > value.length(), 10 * Scheduler.SECOND))
                 .isTrue();
-        // The backup enters a view that never starts, so positions cannot prove that the primary has its entries.
-        AtomicBoolean viewChanged = new AtomicBoolean();
-        cluster.replicaListener =
-                (node, changedId) -> viewChanged.compareAndSet(false, node.equals("n3") && changedId == groupId);
-        cluster.getNode("n1").kill();
-        backup.resetConnections();
-        assertThat(cluster.scheduler.runUntil(viewChanged::get, 10 * Scheduler.SECOND))
-                .isTrue();
+        if (changesView) {
+            // The backup enters a view that never starts, so positions cannot prove that the primary has its entries.
+            AtomicBoolean viewChanged = new AtomicBoolean();
+            cluster.replicaListener =
+                    (node, changedId) -> viewChanged.compareAndSet(false, node.equals("n3") && changedId == groupId);
+            cluster.getNode("n1").kill();
+            backup.resetConnections();
+            assertThat(cluster.scheduler.runUntil(viewChanged::get, 10 * Scheduler.SECOND))
+                    .isTrue();
+        } else {
+            cluster.getNode("n1").kill();
+        }
         List.of("n2", "n4", "n5").forEach(node -> cluster.getNode(node).kill());
         backup.resetConnections();
         cluster.getNode("n1").start();

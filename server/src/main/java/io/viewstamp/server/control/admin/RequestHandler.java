@@ -109,7 +109,7 @@ public final class RequestHandler {
         return switch (request.getBodyCase()) {
             case INIT -> respondDone(initializer.initialize(request.getInit(), deadlineNanos));
             case STATUS ->
-                getStatus(request.getStatus())
+                getStatus(request.getStatus(), deadlineNanos)
                         .thenApply(status ->
                                 AdminResponse.newBuilder().setStatus(status).build());
             case LIST_NAMESPACES ->
@@ -284,11 +284,12 @@ public final class RequestHandler {
                 }));
     }
 
-    private CompletableFuture<ClusterStatus> getStatus(StatusRequest request) {
+    private CompletableFuture<ClusterStatus> getStatus(StatusRequest request, long deadlineNanos) {
+        long timeoutMillis = context.scheduler().getRemainingMillis(deadlineNanos);
         return request.getNamespace().isEmpty()
-                ? statusReporter.getStatus(null, request.getLocalOnly())
+                ? statusReporter.getStatus(null, request.getLocalOnly(), timeoutMillis)
                 : catalog.resolveGroup(request.getNamespace())
-                        .thenCompose(group -> statusReporter.getStatus(group, request.getLocalOnly()));
+                        .thenCompose(group -> statusReporter.getStatus(group, request.getLocalOnly(), timeoutMillis));
     }
 
     private static void checkCreation(CreateNamespaceRequest create) {

@@ -17,6 +17,7 @@ import io.viewstamp.server.control.rpc.ControlProto.CatalogRequest;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.rpc.NodeRpc;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends requests to the catalog's primary, from any node. */
@@ -76,6 +77,14 @@ public final class CatalogClient {
             throw failure.explainIfRetryable(
                     FailureCode.UNAVAILABLE, "nothing was changed: the catalog is not serving; see: viewstamp status");
         });
+    }
+
+    /** Returns those of {@code groupIds} that no forced recovery or deletion has begun to replace. */
+    public CompletableFuture<List<Long>> confirmGroups(List<Long> groupIds) {
+        return readRecord(
+                        CatalogRequest.newBuilder().addAllConfirmGroupIds(groupIds),
+                        context.scheduler().computeDeadline(CONTACT_TIMEOUT_MILLIS))
+                .thenApply(reply -> reply.getConfirmedGroups().getGroupIdsList());
     }
 
     private CompletableFuture<Reply> readRecord(CatalogRequest.Builder request, long deadlineNanos) {

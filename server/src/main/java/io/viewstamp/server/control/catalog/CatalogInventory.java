@@ -60,6 +60,10 @@ final class CatalogInventory {
         return store.isInventoryComplete().thenAccept(stored -> complete = stored);
     }
 
+    boolean isComplete() {
+        return complete;
+    }
+
     List<String> getAwaitedNodes() {
         return complete
                 ? List.of()

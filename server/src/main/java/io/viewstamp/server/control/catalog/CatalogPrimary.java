@@ -18,6 +18,7 @@ import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.CatalogRequest;
+import io.viewstamp.server.control.rpc.ControlProto.GroupIdList;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup;
 import io.viewstamp.server.control.rpc.ControlProto.Reply;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,6 +117,9 @@ final class CatalogPrimary {
         if (!ready) {
             throw new ControlException(FailureCode.UNAVAILABLE, "the catalog's primary is still reading its records");
         }
+        if (request.getConfirmGroupIdsCount() > 0) {
+            return confirmGroups(request.getConfirmGroupIdsList());
+        }
         if (!request.hasRequest()) {
             return store.read(request.getResolve())
                     .thenApply(entry -> request.getBind() ? createBindingReply(entry) : createResolveReply(entry));
@@ -172,6 +177,30 @@ final class CatalogPrimary {
                         .thenApply(this::createGroupReply);
             default -> throw Arguments.reject("the catalog does not run request " + request.getBodyCase());
         };
+    }
+
+    private CompletableFuture<Reply> confirmGroups(List<Long> groupIds) {
+        return Futures.runAll(groupIds, this::isGroupCurrent).thenApply(verdicts -> {
+            GroupIdList.Builder confirmed = GroupIdList.newBuilder();
+            IntStream.range(0, groupIds.size())
+                    .filter(verdicts::get)
+                    .forEach(index -> confirmed.addGroupIds(groupIds.get(index)));
+            return Reply.newBuilder().setConfirmedGroups(confirmed).build();
+        });
+    }
+
+    /** A forced recovery records its pending group before any other step, and a deletion its flag. */
+    private CompletableFuture<Boolean> isGroupCurrent(long groupId) {
+        GroupDescriptor group = context.directory().findDescriptor(groupId);
+        // Until its inventory is complete, a rebuilt catalog may not know what its predecessor has replaced.
+        if (group == null || !inventory.isComplete()) {
+            return completedFuture(false);
+        }
+        return store.read(group.namespace())
+                .thenApply(Entry::record)
+                .thenApply(record -> record.getActive().getGroupId() == groupId
+                        && !record.getActive().getDeleting()
+                        && !record.hasPending());
     }
 
     private Reply createListReply() {

@@ -10,6 +10,7 @@ import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
+import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.Futures;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,8 @@ import java.util.stream.Stream;
 
 /** What the nodes that replied in time report about their replicas. One call to each node covers all its groups. */
 public final class ClusterSurvey {
+    private static final long REACHABILITY_INTERVAL_MILLIS = 100;
+
     private final NavigableMap<String, SurveyReply> repliesByNode = new TreeMap<>();
     private final Map<Long, NavigableMap<String, ReplicaState>> replicasByGroupId = new HashMap<>();
 
@@ -44,21 +48,47 @@ public final class ClusterSurvey {
 
     static CompletableFuture<ClusterSurvey> collect(
             ControlContext context, List<String> nodes, Function<String, Survey.Builder> requestFactory) {
+        return collectReplies(
+                nodes, node -> callNode(context, node, requestFactory.apply(node), NodeRpc.QUERY_TIMEOUT_MILLIS));
+    }
+
+    /** Like {@link #collect}, but waits up to {@code timeoutMillis} for a node that the failure detector still trusts. */
+    static CompletableFuture<ClusterSurvey> collectFromSlowNodes(
+            ControlContext context, List<Long> groupIds, long timeoutMillis) {
+        Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
+        return collectReplies(context.getReachableNodeNames(), node -> {
+            CompletableFuture<Optional<Reply>> reply = callNode(context, node, request, timeoutMillis);
+            context.scheduler()
+                    .schedule(NodeRpc.QUERY_TIMEOUT_MILLIS, () -> abandonIfUnreachable(context, node, reply));
+            return reply;
+        });
+    }
+
+    private static void abandonIfUnreachable(
+            ControlContext context, String node, CompletableFuture<Optional<Reply>> reply) {
+        if (!context.directory().isReachable(node)) {
+            reply.complete(Optional.empty());
+        } else if (!reply.isDone()) {
+            context.scheduler()
+                    .schedule(REACHABILITY_INTERVAL_MILLIS, () -> abandonIfUnreachable(context, node, reply));
+        }
+    }
+
+    private static CompletableFuture<Optional<Reply>> callNode(
+            ControlContext context, String node, Survey.Builder request, long timeoutMillis) {
+        return Futures.ignoreFailure(context.rpc().call(node, Call.newBuilder().setSurvey(request), timeoutMillis));
+    }
+
+    private static CompletableFuture<ClusterSurvey> collectReplies(
+            List<String> nodes, Function<String, CompletableFuture<Optional<Reply>>> caller) {
         ClusterSurvey survey = new ClusterSurvey();
-        return Futures.runAll(
-                        nodes,
-                        node -> Futures.ignoreFailure(context.rpc()
-                                .call(
-                                        node,
-                                        Call.newBuilder().setSurvey(requestFactory.apply(node)),
-                                        NodeRpc.QUERY_TIMEOUT_MILLIS)))
-                .thenApply(replies -> {
-                    for (int index = 0; index < nodes.size(); index++) {
-                        String node = nodes.get(index);
-                        replies.get(index).ifPresent(reply -> survey.addReply(node, reply.getSurvey()));
-                    }
-                    return survey;
-                });
+        return Futures.runAll(nodes, caller).thenApply(replies -> {
+            for (int index = 0; index < nodes.size(); index++) {
+                String node = nodes.get(index);
+                replies.get(index).ifPresent(reply -> survey.addReply(node, reply.getSurvey()));
+            }
+            return survey;
+        });
     }
 
     /** Builds this node's reply. */
@@ -135,6 +165,26 @@ public final class ClusterSurvey {
 
     public boolean hasReplied(String node) {
         return repliesByNode.containsKey(node);
+    }
+
+    /** Returns false for a node of a release up to 0.2.0, which ignores the survey's gossip summary. */
+    boolean hasSentGossip(String node) {
+        return !repliesByNode
+                .getOrDefault(node, SurveyReply.getDefaultInstance())
+                .getGossipSummary()
+                .isEmpty();
+    }
+
+    /** A node of a release up to 0.2.0 never confirms a replica, and so reports none as unconfirmed. */
+    List<Long> getConfirmedGroupIds(String node) {
+        return getRunningReplicas(node).stream()
+                .filter(replica -> hasSentGossip(node) && !replica.getUnconfirmed())
+                .map(ReplicaState::getGroupId)
+                .toList();
+    }
+
+    boolean isDeleted(long groupId) {
+        return getLatestEpoch(groupId) == Long.MAX_VALUE;
     }
 
     /** Returns the replies by node name. */

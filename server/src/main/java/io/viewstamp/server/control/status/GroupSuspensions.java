@@ -7,6 +7,7 @@ import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
+import io.viewstamp.server.control.rpc.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Keeps clients from a local replica whose group may have a successor: if its name has a later group, if a forced
@@ -21,16 +24,20 @@ import java.util.TreeSet;
  *
  * <p>A forced recovery can replace a group while its majority is down, and that majority can restart behind a partition.
  * So a replica is <em>unconfirmed</em> until this process has merged the gossip state of a confirmed member of its group, or
- * that of a majority of all nodes. Replication and the control plane's requests to the group are not affected, but an
- * unconfirmed replica of the catalog runs no workflow and answers no look-up.
+ * that of a majority of all nodes, or until the catalog has confirmed the group. Replication and the control plane's requests
+ * to the group are not affected, but an unconfirmed replica of the catalog runs no workflow and answers no look-up.
  */
 public final class GroupSuspensions {
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final long REPEAT_DELAY_MILLIS = 250;
+    /** The nodes usually reply sooner, so that a restart of the cluster adds no load to the catalog. */
+    private static final long CATALOG_DELAY_MILLIS = 2_000;
+
     private static final int MAX_NODES_PER_POLL = 8;
 
     private final ControlContext context;
     private final DataPlane dataPlane;
+    private final Function<List<Long>, CompletableFuture<List<Long>>> catalogConfirmer;
     private final Runnable onCatalogConfirmed;
     private final Set<Long> localGroupIds = new HashSet<>();
     private final Set<Long> retiredGroupIds = new HashSet<>();
@@ -40,8 +47,15 @@ public final class GroupSuspensions {
     // The nodes with a call in progress, or with one that has just ended.
     private final Set<String> polledNodes = new HashSet<>();
     private boolean polling;
+    private long nextCatalogPollNanos;
+    private boolean catalogPollRunning;
 
-    public GroupSuspensions(ControlContext context, DataPlane dataPlane, Runnable onCatalogConfirmed) {
+    public GroupSuspensions(
+            ControlContext context,
+            DataPlane dataPlane,
+            Function<List<Long>, CompletableFuture<List<Long>>> catalogConfirmer,
+            Runnable onCatalogConfirmed) {
+        this.catalogConfirmer = catalogConfirmer;
         this.onCatalogConfirmed = onCatalogConfirmed;
         this.context = context;
         this.dataPlane = dataPlane;
@@ -74,6 +88,7 @@ public final class GroupSuspensions {
         repliedNodes.add(context.identity().name());
         if (!polling) {
             polling = true;
+            nextCatalogPollNanos = context.scheduler().computeDeadline(CATALOG_DELAY_MILLIS);
             context.scheduler().schedule(0, () -> pollNodes(0));
         }
         updateSuspension(groupId);
@@ -106,6 +121,9 @@ public final class GroupSuspensions {
         if (!polling) {
             return;
         }
+        if (!catalogPollRunning && context.scheduler().isExpired(nextCatalogPollNanos)) {
+            pollCatalog();
+        }
         Set<String> nodes = new TreeSet<>();
         unconfirmedGroupIds.stream()
                 .map(context.directory()::findDescriptor)
@@ -121,23 +139,52 @@ public final class GroupSuspensions {
         context.scheduler().schedule(POLL_INTERVAL_MILLIS, () -> pollNodes(MAX_NODES_PER_POLL));
     }
 
+    private void pollCatalog() {
+        List<Long> groupIds = unconfirmedGroupIds.stream()
+                .filter(groupId -> !ControlPlane.isCatalogGroup(groupId))
+                .toList();
+        if (groupIds.isEmpty()) {
+            return;
+        }
+        catalogPollRunning = true;
+        context.scheduler()
+                .consume(
+                        Futures.ignoreFailure(Futures.invoke(() -> catalogConfirmer.apply(groupIds))),
+                        confirmedIds -> {
+                            catalogPollRunning = false;
+                            nextCatalogPollNanos = context.scheduler().computeDeadline(CATALOG_DELAY_MILLIS);
+                            confirmedIds.orElse(List.of()).forEach(this::confirmGroup);
+                        },
+                        _ -> {});
+    }
+
     private void pollNode(String node) {
         polledNodes.add(node);
+        List<Long> groupIds = List.copyOf(unconfirmedGroupIds);
         context.scheduler()
                 .consume(
                         GossipExchange.pullState(
-                                context, List.of(node), Survey.newBuilder().addAllGroupIds(unconfirmedGroupIds)),
+                                context, List.of(node), Survey.newBuilder().addAllGroupIds(groupIds)),
                         survey -> {
                             context.scheduler().schedule(REPEAT_DELAY_MILLIS, () -> polledNodes.remove(node));
                             if (survey.hasReplied(node)) {
-                                repliedNodes.add(node);
-                                survey.getRunningReplicas(node).stream()
-                                        .filter(replica -> !replica.getUnconfirmed())
-                                        .forEach(replica -> confirmGroup(replica.getGroupId()));
+                                groupIds.stream().filter(survey::isDeleted).forEach(this::publishDeletion);
+                                if (survey.hasSentGossip(node) || groupIds.containsAll(unconfirmedGroupIds)) {
+                                    repliedNodes.add(node);
+                                }
+                                survey.getConfirmedGroupIds(node).forEach(this::confirmGroup);
                                 checkMajority();
                             }
                         },
                         _ -> polledNodes.remove(node));
+    }
+
+    /** A node of a release up to 0.2.0 sends no gossip state in its reply, but reports the deletion of a surveyed group. */
+    private void publishDeletion(long groupId) {
+        GroupDescriptor group = context.directory().findDescriptor(groupId);
+        if (group != null) {
+            context.directory().publishDescriptor(group.toDeleted());
+        }
     }
 
     private void checkMajority() {

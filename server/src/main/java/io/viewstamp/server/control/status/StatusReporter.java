@@ -14,6 +14,7 @@ import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
+import io.viewstamp.server.control.rpc.NodeRpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** Answers status and list requests, without the catalog. */
 public final class StatusReporter {
     private static final int MIN_GROUP_SIZE = 3;
+
+    /** Below the 5 s for which the status page waits. */
+    private static final long MAX_SURVEY_TIMEOUT_MILLIS = 3_000;
 
     private final ControlContext context;
 
@@ -82,8 +86,10 @@ public final class StatusReporter {
      * Surveys the nodes and describes the cluster.
      *
      * @param selected the only namespace to report, or null for all
+     * @param timeoutMillis the time for which the caller waits
      */
-    public CompletableFuture<ClusterStatus> getStatus(@Nullable GroupDescriptor selected, boolean localOnly) {
+    public CompletableFuture<ClusterStatus> getStatus(
+            @Nullable GroupDescriptor selected, boolean localOnly, long timeoutMillis) {
         GroupDescriptor catalog = context.findCatalog();
         List<GroupDescriptor> groups = selected == null
                 ? getGroups()
@@ -98,7 +104,9 @@ public final class StatusReporter {
         List<Long> groupIds = selected == null
                 ? List.of()
                 : groups.stream().map(GroupDescriptor::groupId).toList();
-        return ClusterSurvey.collect(context, groupIds)
+        long surveyTimeoutMillis =
+                Math.clamp(timeoutMillis / 2, NodeRpc.QUERY_TIMEOUT_MILLIS, MAX_SURVEY_TIMEOUT_MILLIS);
+        return ClusterSurvey.collectFromSlowNodes(context, groupIds, surveyTimeoutMillis)
                 .thenApply(survey ->
                         describeCluster(groups, survey, group -> new GroupHealth(context, group, survey).describe()));
     }
