@@ -40,6 +40,7 @@ backup did not know.
 **Tests.** `LockReplacementTest`, where the three open cases are expected to fail, and `LifecycleTest.lockHoldAndLongestLockTtlSurviveASnapshot`.
 
 **Cost.** A lock delays a deletion, or the successor's locks, for its TTL; so does other data that a transaction writes with a long lease.
-After a restore in a new cluster, locks wait 5 minutes instead of 60 s, and so does a deletion during that time. A namespace that has ever had a
+After a restore in a new cluster, locks wait 5 minutes instead of 60 s. A deletion of the restored namespace ends that wait, since a new
+cluster can create the name at once anyway; waiting made the removal of a wrong restore take 315 s. A namespace that has ever had a
 lock with a TTL above 60 s waits that long, up to 5 minutes, after a forced recovery. At level 1 the whole namespace waits, and a
 change of the catalog's primary restarts that wait.

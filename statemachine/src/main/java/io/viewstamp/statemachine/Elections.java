@@ -104,14 +104,11 @@ final class Elections {
         }
     }
 
-    /** Returns how long a client may consider itself a leader after its last possible renewal. */
+    /** Returns how long a current leader may consider itself one after its last possible renewal. */
     long getLongestGrantTtlMillis() {
         long longestMillis = 0;
         for (Election election : electionsByName.values()) {
             longestMillis = Math.max(longestMillis, election.leader == null ? 0 : election.leader.ttlMillis);
-        }
-        for (Hold hold : holds.values()) {
-            longestMillis = Math.max(longestMillis, hold.durationMillis);
         }
         return longestMillis;
     }

@@ -75,6 +75,12 @@ final class GrantDelay {
     /** Returns the milliseconds for which a client may rely on the grants and ephemeral keys of a sealed state. */
     static long computeAfterSeal(NamespaceState state) {
         long delayMillis = Math.max(state.elections.getLongestGrantTtlMillis(), computeForLongLocks(state));
+        for (Hold hold : state.elections.getHolds()) {
+            // A shorter lock hold is for the unknown locks of a backup's source, for which a creation never waits.
+            if (hold.id != LOCK_HOLD_ID || hold.durationMillis > Limits.MAX_LOCK_TTL_MILLIS) {
+                delayMillis = Math.max(delayMillis, hold.durationMillis);
+            }
+        }
         long maxTtlMillis = getMaxCountedTtlMillis(state);
         for (Session session : state.sessions.getSessions()) {
             if (!state.keys.getSessionKeys(session.id).isEmpty()) {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.Request;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,9 +102,18 @@ class CatalogRecoveryTest {
         recoverCatalogAfterDiskLosses();
 
         cluster.waitUntilHealthy("orders");
-        cluster.runForMillis(delayMillis - 30_000);
+        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS - 30_000);
         assertThat(cluster.campaign(groupId, 1_000)).isZero();
+        cluster.runForMillis(delayMillis - Limits.MAX_LOCK_TTL_MILLIS);
+        Command.Builder open = Command.newBuilder()
+                .setOpenSession(OpenSessionRequest.newBuilder().setSessionId(1).setTtlMillis(delayMillis));
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, Requests.write(open)));
+        Request.Builder lock = Requests.put("truck/1", "");
+        lock.getWriteBuilder().getCommandBuilder().getPutBuilder().setSessionId(1);
+        assertThat(cluster.callGroup(groupId, lock).getFailure().getMessage())
+                .contains("lock_delay_millis=" + delayMillis);
         cluster.runForMillis(60_000);
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, lock));
         assertThat(cluster.campaign(groupId, 1_000)).isPositive();
     }
 

@@ -125,20 +125,19 @@ class LockReplacementTest {
 
     @Test
     void lockDelayOutlastsARestartAndADeletion() {
-        long groupId = restoreEmptyBackup();
-        long restoreMillis = cluster.getNowMillis();
-        cluster.runForMillis(100_000);
+        long groupId = restoreEmptyBackup(TTL_MILLIS);
+        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS + 10_000);
         cluster.getNodeNames().forEach(node -> cluster.getNode(node).requestStop());
         cluster.waitUntil(
                 "all nodes have stopped",
                 () -> cluster.getNodeNames().stream()
                         .noneMatch(node -> cluster.getNode(node).isRunning()));
         cluster.getNodeNames().forEach(node -> cluster.getNode(node).start());
-        cluster.waitUntilHealthy("orders");
+        cluster.waitUntilHealthy("default", "orders");
 
+        assertThat(tryLock(groupId, "services/instance")).as("a plain put").isTrue();
         assertThat(tryLock(groupId, "truck/%x")).isFalse();
-        long elapsedMillis = cluster.getNowMillis() - restoreMillis;
-        assertThat(elapsedMillis + measureDeletionMillis()).isGreaterThan(Limits.MAX_LOCK_TTL_MILLIS);
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS - Limits.MAX_LOCK_TTL_MILLIS);
     }
 
     @Test
@@ -235,6 +234,10 @@ class LockReplacementTest {
     }
 
     private long restoreEmptyBackup() {
+        return restoreEmptyBackup(0);
+    }
+
+    private long restoreEmptyBackup(long successorDelayMillis) {
         long groupId =
                 cluster.run("n1", Requests.startRestore("orders")).getRoute().getGroupId();
         cluster.run(
@@ -243,7 +246,8 @@ class LockReplacementTest {
                         .setTimeoutMillis(100_000)
                         .setFinishRestore(FinishRestoreRequest.newBuilder()
                                 .setNamespace("orders")
-                                .setGroupId(groupId)));
+                                .setGroupId(groupId)
+                                .setSource(BackupSource.newBuilder().setSuccessorDelayMillis(successorDelayMillis))));
         return groupId;
     }
 
