@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.Request;
@@ -158,6 +159,40 @@ class GrantDeliveryTest extends ScriptedTest implements ShardListener {
                         .getReason())
                 .isEqualTo(ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED);
         assertThat(getValue(joined).getOwnedShards()).isEmpty();
+    }
+
+    @Test
+    void streamLimitAfterAFailoverDoesNotEndALeadership() {
+        Leadership leadership = winElection();
+        failOverToB();
+        b.take(WATCH_GRANTS).reject(FailureCode.LIMIT_EXCEEDED);
+        loop.advanceMillis(30_000);
+
+        assertThat(leadership.isLeader()).isTrue();
+    }
+
+    @Test
+    void refusedStreamOfACandidateIsReopenedWithTheNextRenewal() {
+        CompletableFuture<Leadership> campaign = session.campaignAsync("e", "worker");
+        a.take(WATCH_GRANTS).reject(FailureCode.LIMIT_EXCEEDED);
+        a.takeCommand(CAMPAIGN).respondWithRevision(9);
+        loop.advanceMillis(3000);
+        a.take(WATCH_GRANTS).respond(createGrant("e", 10, false));
+
+        assertThat(getValue(campaign).getToken()).isEqualTo(10);
+    }
+
+    @Test
+    void candidateWithoutAStreamForATtlEndsItsSession() {
+        CompletableFuture<Leadership> campaign = session.campaignAsync("e", "worker");
+        a.takeCommand(CAMPAIGN).respondWithRevision(9);
+        for (int refusalCount = 0; refusalCount < 4; refusalCount++) {
+            assertThat(session.isOpen()).isTrue();
+            a.take(WATCH_GRANTS).reject(FailureCode.LIMIT_EXCEEDED);
+            loop.advanceMillis(3000);
+        }
+
+        assertThat(ScriptedCluster.getError(campaign)).isInstanceOf(SessionEndedException.class);
     }
 
     @Test

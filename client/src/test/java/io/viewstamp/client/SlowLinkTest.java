@@ -4,19 +4,31 @@ import static io.viewstamp.protocol.Request.BodyCase.RENEW_SESSIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.ScriptedCluster.Exchange;
+import io.viewstamp.client.ScriptedCluster.Link;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchResponse;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A link on which one frame takes seconds. Node a is paused while its other responses wait behind such a frame. */
 class SlowLinkTest extends ScriptedTest {
+    enum Backlog {
+        LARGE_RESPONSE,
+        LARGE_REQUEST,
+        WATCH_EVENTS,
+        SMALL_CALLS
+    }
+
     private final Namespace longTimeoutNamespace = namespace.withTimeout(Duration.ofMinutes(1));
 
     private void repeatForMillis(int durationMillis, Runnable action) {
@@ -86,6 +98,90 @@ class SlowLinkTest extends ScriptedTest {
 
         assertThat(Duration.ofNanos(session.getDeadlineNanos() - firstDeadlineNanos))
                 .hasSeconds(3);
+    }
+
+    /** Makes {@code backlog} the only thing that arrives on the present connections, and returns the renewals on new ones. */
+    private List<Exchange> takeBypassingRenewals(int durationMillis, Runnable backlog) {
+        List<Link> backloggedLinks =
+                Stream.of(a, b, c).flatMap(node -> node.links.stream()).toList();
+        cluster.renewsSessions = false;
+        repeatForMillis(durationMillis, backlog);
+        return cluster.takeFromAllNodes(RENEW_SESSIONS).stream()
+                .filter(renewal -> !backloggedLinks.contains(renewal.link()))
+                .toList();
+    }
+
+    private Runnable startBacklog(Backlog kind) {
+        return switch (kind) {
+            case LARGE_RESPONSE -> {
+                var unused = longTimeoutNamespace.getAsync("large");
+                yield a.take(Request.BodyCase.RANGE)::respondPartially;
+            }
+            case LARGE_REQUEST -> {
+                var unused = longTimeoutNamespace.putAsync("large", new byte[1 << 20]);
+                yield a.takeCommand(Command.BodyCase.PUT)::reportUploadProgress;
+            }
+            case WATCH_EVENTS -> establishWatch()::respondPartially;
+            case SMALL_CALLS -> {
+                for (int index = 0; index < 128; index++) {
+                    var unused = longTimeoutNamespace.getAsync("key");
+                }
+                Iterator<Exchange> reads = a.takeAll(Request.BodyCase.RANGE).iterator();
+                yield () -> reads.next().respond(createRange(1, false));
+            }
+        };
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void renewalBehindABacklogGetsAConnectionOfItsOwn(Backlog kind) {
+        b.kill();
+        c.kill();
+        Session session = cluster.openSession(namespace, 9000);
+        long firstDeadlineNanos = session.getDeadlineNanos();
+
+        List<Exchange> renewals = takeBypassingRenewals(4200, startBacklog(kind));
+        assertThat(renewals).hasSize(1);
+        renewals.get(0).respond(createRenewal(9000));
+
+        assertThat(Duration.ofNanos(session.getDeadlineNanos() - firstDeadlineNanos))
+                .hasSeconds(3);
+    }
+
+    @Test
+    void connectionForRenewalsCarriesNoOtherCallAndClosesWhenUnused() {
+        cluster.openSession(namespace, 9000);
+        Runnable backlog = startBacklog(Backlog.LARGE_RESPONSE);
+        Exchange renewal = takeBypassingRenewals(4200, backlog).get(0);
+        renewal.respond(createRenewal(9000));
+        cluster.renewsSessions = true;
+        var unused = longTimeoutNamespace.getAsync("key");
+        loop.advanceMillis(3000);
+        assertThat(a.links).contains(renewal.link());
+        assertThat(a.inbox).isNotEmpty().noneMatch(exchange -> exchange.link().equals(renewal.link()));
+
+        loop.advanceMillis(10_000);
+        assertThat(a.links).hasSize(1).doesNotContain(renewal.link());
+    }
+
+    @Test
+    void refusedRenewalBypassesTheBacklogThroughAnotherMember() {
+        cluster.openSession(namespace, 9000);
+        Runnable backlog = startBacklog(Backlog.LARGE_RESPONSE);
+        takeBypassingRenewals(4200, backlog).get(0).reject(FailureCode.NOT_PRIMARY);
+        List<Exchange> renewals = takeBypassingRenewals(1200, backlog);
+
+        assertThat(b.links).hasSize(2);
+        assertThat(renewals).map(Exchange::link).containsExactly(b.links.get(1));
+    }
+
+    @Test
+    void renewalThatWaitsForTheNodesOpensNoSecondConnection() {
+        cluster.openSession(namespace, 9000);
+        cluster.renewsSessions = false;
+        loop.advanceMillis(30_000);
+
+        assertThat(List.of(a, b, c)).allSatisfy(node -> assertThat(node.links).hasSizeLessThan(2));
     }
 
     @Test

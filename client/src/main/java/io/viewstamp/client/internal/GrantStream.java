@@ -5,6 +5,7 @@ import io.viewstamp.client.core.call.Call;
 import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchGrantsRequest;
@@ -14,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class GrantStream implements Completion {
     private static final long MAX_IDLE_NANOS = 60 * Durations.SECOND_NANOS;
 
+    /** One refusal per renewal, so a session that awaits grants holds them unreported for about one TTL at most. */
+    private static final int MAX_REFUSAL_COUNT = 3;
+
     private final DefaultSession session;
+    private int refusalCount;
     private @Nullable Call call;
 
-    /** {@link Durations#NEVER} while the stream is closed or waits for its first update. */
+    /** {@link Durations#NEVER} while the stream is not needed or waits for its first update. */
     private long reopenNanos = Durations.NEVER;
 
     GrantStream(DefaultSession session) {
@@ -26,6 +31,7 @@ final class GrantStream implements Completion {
 
     void open() {
         if (call == null) {
+            reopenNanos = Durations.NEVER;
             call = Call.createStream(
                             session.getNamespace().getChannel(),
                             () -> Request.newBuilder()
@@ -54,12 +60,19 @@ final class GrantStream implements Completion {
 
     @Override
     public void onSuccess(Response response) {
+        refusalCount = 0;
         reopenNanos = session.getContext().getNowNanos() + MAX_IDLE_NANOS;
         session.dispatchUpdate(response.getWatchGrants());
     }
 
     @Override
     public void onFailure(Failure failure) {
-        session.end(LossReason.SESSION_ENDED, failure);
+        // A member at its limit of streams, as after a failover, still has the session.
+        if (failure.getCode() == FailureCode.LIMIT_EXCEEDED && ++refusalCount <= MAX_REFUSAL_COUNT) {
+            call = null;
+            reopenNanos = 0;
+        } else {
+            session.end(LossReason.SESSION_ENDED, failure);
+        }
     }
 }

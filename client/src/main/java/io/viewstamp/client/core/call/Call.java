@@ -1,10 +1,12 @@
 package io.viewstamp.client.core.call;
 
+import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,12 @@ public final class Call implements Runnable {
 
     /** True once a renewal has been sent to a second member, while it waits for the first. */
     boolean isDuplicated;
+
+    /** When a renewal was started. */
+    long startNanos;
+
+    /** The connections for renewals alone on which a renewal has been sent. */
+    List<NodeConnection> renewalConnections = List.of();
 
     /** The exactly-once number of a write; 0 before its first attempt under the current client id. */
     long requestNumber;

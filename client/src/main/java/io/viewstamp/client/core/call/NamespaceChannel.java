@@ -32,6 +32,9 @@ public final class NamespaceChannel {
     /** A call waits for a batch for at most its timeout divided by this. */
     private static final int BATCH_TIMEOUT_DIVISOR = 5;
 
+    /** A renewal behind a backlog gets a further attempt after each such part of its timeout. */
+    private static final int BYPASS_TIMEOUT_DIVISOR = 4;
+
     private final ClientCore core;
     private final ClientRuntime runtime;
     private final String name;
@@ -116,6 +119,10 @@ public final class NamespaceChannel {
         } else {
             addToCore();
             calls.enqueueCall(call, nowNanos);
+            if (call.kind == Call.Kind.RENEWAL) {
+                call.startNanos = nowNanos;
+                bypassBacklog(call, nowNanos);
+            }
             sendCalls(nowNanos);
         }
     }
@@ -252,6 +259,7 @@ public final class NamespaceChannel {
      */
     private void duplicateLateRenewals(long nowNanos) {
         for (Call call = calls.getQueue(Call.Kind.RENEWAL).getHead(); call != null; call = call.next) {
+            bypassBacklog(call, nowNanos);
             Attempt first = call.attempt;
             if (first == null || call.isDuplicated || first.previous != null) {
                 continue;
@@ -266,6 +274,25 @@ public final class NamespaceChannel {
                 call.isDuplicated = true;
                 call.addOpenAttempt(sendAttempt(call, second, nowNanos));
             }
+        }
+    }
+
+    /** On a slow link every member's connection can have a backlog, so a late renewal gets one that carries nothing else. */
+    private void bypassBacklog(Call renewal, long nowNanos) {
+        long timeoutNanos = renewal.deadlineNanos - renewal.startNanos;
+        long intervalNanos = Math.max(MILLISECOND_NANOS, timeoutNanos / BYPASS_TIMEOUT_DIVISOR);
+        long remainingNanos = renewal.startNanos + intervalNanos * (renewal.renewalConnections.size() + 1) - nowNanos;
+        runtime.wakeAt(nowNanos + (remainingNanos > 0 ? remainingNanos : intervalNanos / 2));
+        // A node that is merely slow or paused would get a handshake from each of its clients.
+        if (remainingNanos > 0 || !selector.hasTransferredBulkSince(renewal.startNanos)) {
+            return;
+        }
+        Member member = selector.selectRenewalMember(renewal.renewalConnections, nowNanos);
+        if (member != null) {
+            renewal.renewalConnections = new ArrayList<>(renewal.renewalConnections);
+            renewal.renewalConnections.add(member.connection);
+            member.connection.keepOpenUntil(renewal.deadlineNanos + timeoutNanos);
+            renewal.addOpenAttempt(sendAttempt(renewal, member, nowNanos));
         }
     }
 

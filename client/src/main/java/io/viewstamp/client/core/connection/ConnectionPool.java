@@ -32,6 +32,10 @@ public final class ConnectionPool {
     private final Transport transport;
     private final Listener listener;
     private final Map<String, NodeConnection> connections = new LinkedHashMap<>();
+
+    /** Second connections that carry only renewals, opened while the first one has a backlog. */
+    private final Map<String, NodeConnection> renewalConnections = new LinkedHashMap<>(0);
+
     private long clusterId;
 
     public ConnectionPool(ClientRuntime runtime, Transport transport, Listener listener) {
@@ -50,16 +54,25 @@ public final class ConnectionPool {
         return connections.computeIfAbsent(address, key -> new NodeConnection(runtime, this, key));
     }
 
+    public NodeConnection getRenewalConnection(String address) {
+        if (renewalConnections.size() >= MAX_REMEMBERED_ADDRESSES) {
+            renewalConnections.values().removeIf(NodeConnection::isInactive);
+        }
+        return renewalConnections.computeIfAbsent(address, key -> new NodeConnection(runtime, this, key));
+    }
+
     public @Nullable NodeConnection findConnection(String address) {
         return connections.get(address);
     }
 
     public void onTimer(long nowNanos) {
         List.copyOf(connections.values()).forEach(connection -> connection.onTimer(nowNanos));
+        List.copyOf(renewalConnections.values()).forEach(connection -> connection.onTimer(nowNanos));
     }
 
     public void disconnectAll() {
         connections.values().forEach(NodeConnection::disconnect);
+        renewalConnections.values().forEach(NodeConnection::disconnect);
     }
 
     Listener getListener() {

@@ -64,6 +64,9 @@ public final class NodeConnection {
     /** A connection that has carried only the backlog of ended calls for this long is replaced, which discards the rest. */
     private static final long ABANDONED_BACKLOG_NANOS = 3 * SECOND_NANOS;
 
+    /** Exceeds one packet. */
+    private static final int BULK_FRAME_BYTES = 2048;
+
     private static final long IDLE_TIMEOUT_NANOS = 5 * SECOND_NANOS;
     private static final ExponentialBackoff RECONNECT_DELAY_NANOS =
             new ExponentialBackoff(5 * MILLISECOND_NANOS, 500 * MILLISECOND_NANOS);
@@ -103,6 +106,9 @@ public final class NodeConnection {
 
     private int timeoutCount;
     private long lastFrameNanos;
+
+    /** The last progress of a large frame, or of a batch of requests. */
+    private long lastBulkTransferNanos = Long.MIN_VALUE;
 
     /** The last response, or the first request after it if none was in flight. */
     private long waitingSinceNanos;
@@ -181,6 +187,11 @@ public final class NodeConnection {
     /** True while the bytes of a frame keep arriving. */
     public boolean isDownloading(long nowNanos) {
         return transfers.isDownloading(nowNanos);
+    }
+
+    /** True if a request of {@code timeNanos} may wait behind other bytes, as opposed to waiting for the node. */
+    public boolean hasTransferredBulkSince(long timeNanos) {
+        return lastBulkTransferNanos >= timeNanos;
     }
 
     /** Returns why the last connection ended, or null if a handshake has succeeded since. */
@@ -424,7 +435,8 @@ public final class NodeConnection {
     private void receivePartialFrame(ByteBuffer prefix) {
         OpenRequest request = requests.get(TransferProgress.readResponseId(prefix));
         boolean isAwaited = request != null && request.weight > 0;
-        transfers.onPartialFrame(isAwaited, runtime.getNowNanos());
+        lastBulkTransferNanos = runtime.getNowNanos();
+        transfers.onPartialFrame(isAwaited, lastBulkTransferNanos);
         if (isAwaited) {
             setSuspicion(false, false);
         }
@@ -442,6 +454,9 @@ public final class NodeConnection {
             }
             Response response = Response.parseFrom(frame);
             failureCount = 0;
+            if (frameBytes >= BULK_FRAME_BYTES || response.hasUploadProgress() || scheduler.hasBatchInFlight()) {
+                lastBulkTransferNanos = nowNanos;
+            }
             if (response.hasAddressChange()) {
                 pool.getListener().onAddressChanged(response.getAddressChange());
             } else if (response.hasUploadProgress()) {

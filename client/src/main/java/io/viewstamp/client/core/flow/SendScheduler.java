@@ -69,7 +69,7 @@ public final class SendScheduler {
     }
 
     private boolean isWindowFull(long nowNanos) {
-        return inFlightWeight >= CongestionWindow.BATCH_SIZE && inFlightWeight >= window.getSize(nowNanos);
+        return hasBatchInFlight() && inFlightWeight >= window.getSize(nowNanos);
     }
 
     private boolean hasCapacity(long nowNanos) {
@@ -95,6 +95,10 @@ public final class SendScheduler {
 
     public boolean hasRequestsInFlight() {
         return inFlightWeight > 0;
+    }
+
+    public boolean hasBatchInFlight() {
+        return inFlightWeight >= CongestionWindow.BATCH_SIZE;
     }
 
     /** Keeps the window: the connection may have failed because of congestion, which resending everything would renew. */

@@ -235,6 +235,30 @@ public final class MemberSelector {
         return ready;
     }
 
+    public boolean hasTransferredBulkSince(long timeNanos) {
+        return members.stream().anyMatch(member -> member.connection.hasTransferredBulkSince(timeNanos));
+    }
+
+    /**
+     * Returns a member whose connection carries only renewals, is ready and is not among {@code usedConnections}. If there is
+     * none, opens one, preferably to a node that is known to be reachable.
+     */
+    @Nullable
+    public Member selectRenewalMember(List<NodeConnection> usedConnections, long nowNanos) {
+        List<NodeConnection> unused = candidates.stream()
+                .sorted(Comparator.comparing(member -> !member.connection.isReady()))
+                .map(member -> connections.getRenewalConnection(member.connection.getAddress()))
+                .filter(connection -> !usedConnections.contains(connection))
+                .toList();
+        for (NodeConnection connection : unused) {
+            if (connection.isReady() && !connection.isSuspected()) {
+                return new Member(connection);
+            }
+        }
+        dialOneConnection(unused, nowNanos);
+        return null;
+    }
+
     private boolean isSettling(long nowNanos) {
         return nowNanos < settledNanos
                 && selectedMember != null
@@ -245,9 +269,12 @@ public final class MemberSelector {
 
     /** One handshake at a time, because all clients are here together after a restart of the whole cluster. */
     private void dialUnhealthyMember(long nowNanos) {
-        if (members.stream().noneMatch(member -> member.connection.isConnecting(nowNanos))) {
-            members.stream()
-                    .map(member -> member.connection)
+        dialOneConnection(members.stream().map(member -> member.connection).toList(), nowNanos);
+    }
+
+    private static void dialOneConnection(List<NodeConnection> choices, long nowNanos) {
+        if (choices.stream().noneMatch(connection -> connection.isConnecting(nowNanos))) {
+            choices.stream()
                     .filter(NodeConnection::isInactive)
                     .min(Comparator.comparingLong(NodeConnection::getReconnectNanos))
                     .ifPresent(connection -> connection.ensureConnected(nowNanos));
