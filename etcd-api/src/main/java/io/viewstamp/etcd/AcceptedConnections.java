@@ -9,7 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
-import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.security.NodeSecurity;
 import java.net.SocketAddress;
 import java.util.Map;
@@ -40,7 +40,7 @@ final class AcceptedConnections extends ServerTransportFilter {
     private record Admission(ClientConnection connection, boolean isAdmitted) {}
 
     private final @Nullable NodeSecurity security;
-    private final ResourceBudget budget;
+    private final ConnectionBudget budget;
     private final Supplier<LoopConnections> currentLoopConnections;
     private final Queue<ClientConnection> refusedConnections = new ArrayBlockingQueue<>(MAX_REFUSED_CONNECTION_COUNT);
 
@@ -70,9 +70,10 @@ final class AcceptedConnections extends ServerTransportFilter {
     }
 
     private void initializeChannel(Channel channel) {
-        boolean isAdmitted = budget.getUsed() < (long) (budget.getLimit() * MAX_UTILIZATION) && budget.tryAcquire(1);
+        String address = String.valueOf(channel.remoteAddress());
+        boolean isAdmitted = budget.tryAcquire(address, MAX_UTILIZATION);
         if (isAdmitted) {
-            channel.closeFuture().addListener(_ -> budget.release(1));
+            channel.closeFuture().addListener(_ -> budget.release(address));
         }
         ClientConnection connection = new ClientConnection(
                 channel, currentLoopConnections.get(), security == null ? null : security.secureInboundHttp2(channel));
@@ -106,7 +107,7 @@ final class AcceptedConnections extends ServerTransportFilter {
             return attributes;
         }
         if (!admission.isAdmitted) {
-            admission.connection.refuseConnection(budget.describeRefusal());
+            admission.connection.refuseConnection(budget.getTotal().describeRefusal());
             return attributes;
         }
         Attributes.Builder result = attributes.toBuilder().set(ClientConnection.ATTRIBUTE, admission.connection);

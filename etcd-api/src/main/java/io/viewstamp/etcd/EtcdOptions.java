@@ -1,5 +1,6 @@
 package io.viewstamp.etcd;
 
+import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.security.NodeSecurity;
 import java.util.List;
@@ -19,7 +20,7 @@ public record EtcdOptions(
         EtcdDomain domain,
         int eventLoopCount,
         ResourceBudget bufferBudget,
-        ResourceBudget connectionBudget,
+        ConnectionBudget connectionBudget,
         @Nullable NodeSecurity security) {
     public EtcdOptions {
         listeners = List.copyOf(listeners);

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,17 +47,25 @@ public final class NodeSecurity implements AutoCloseable {
     private volatile Verifier verifier;
 
     private NodeSecurity(
-            String nodeName, TlsFiles files, Path accessFile, Function<String, AccessPolicy> accessFileParser)
+            String nodeName,
+            TlsFiles files,
+            Path accessFile,
+            Function<String, AccessPolicy> accessFileParser,
+            BiFunction<AccessPolicy, String, AccessPolicy> revocationParser)
             throws IOException {
         credentials = new ReloadableFiles<>(
                 files.listPaths(), contents -> NodeCredentials.parseContents(nodeName, files, contents));
-        policy = new ReloadableFiles<>(List.of(accessFile), contents -> {
-            try {
-                return accessFileParser.apply(new String(contents[0], StandardCharsets.UTF_8));
-            } catch (IllegalArgumentException e) {
-                throw new IOException(accessFile + ": " + e.getMessage(), e);
-            }
-        });
+        policy = new ReloadableFiles<>(
+                List.of(accessFile),
+                contents -> {
+                    try {
+                        return accessFileParser.apply(new String(contents[0], StandardCharsets.UTF_8));
+                    } catch (IllegalArgumentException e) {
+                        throw new IOException(accessFile + ": " + e.getMessage(), e);
+                    }
+                },
+                (previous, contents) ->
+                        revocationParser.apply(previous, new String(contents[0], StandardCharsets.UTF_8)));
         clientTls = new ClientTls(() -> credentials.getValue().outboundContext());
         verifier = new Verifier(credentials.getValue().trustManager(), policy.getValue());
         checkExecutor =
@@ -69,13 +78,18 @@ public final class NodeSecurity implements AutoCloseable {
      * Loads the files and starts to watch them.
      *
      * @param accessFileParser throws {@link IllegalArgumentException} for invalid text
+     * @param revocationParser returns a policy without the rights that such an invalid text revokes
      * @throws IOException if a file is unreadable or invalid; the message names it
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks throw nothing.
     public static NodeSecurity start(
-            String nodeName, TlsFiles files, Path accessFile, Function<String, AccessPolicy> accessFileParser)
+            String nodeName,
+            TlsFiles files,
+            Path accessFile,
+            Function<String, AccessPolicy> accessFileParser,
+            BiFunction<AccessPolicy, String, AccessPolicy> revocationParser)
             throws IOException {
-        NodeSecurity security = new NodeSecurity(nodeName, files, accessFile, accessFileParser);
+        NodeSecurity security = new NodeSecurity(nodeName, files, accessFile, accessFileParser, revocationParser);
         LOG.info("TLS uses {}", security.credentials.getValue().describeProvider());
         security.credentials.getValue().runHandshakeInMemory();
         security.checkExecutor.scheduleWithFixedDelay(

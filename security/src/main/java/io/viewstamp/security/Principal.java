@@ -1,6 +1,8 @@
 package io.viewstamp.security;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,17 @@ public record Principal(String name, Map<String, Right> rights) {
 
     public boolean hasRight(String namespace, Right required) {
         return includes(rights.get(namespace), required) || includes(rights.get(ALL_NAMESPACES), required);
+    }
+
+    /** Returns this principal with only the rights that {@code other} has too. */
+    public Principal intersectRights(Principal other) {
+        Map<String, Right> common = new HashMap<>();
+        for (Right right : Right.values()) {
+            Stream.concat(rights.keySet().stream(), other.rights.keySet().stream())
+                    .filter(namespace -> hasRight(namespace, right) && other.hasRight(namespace, right))
+                    .forEach(namespace -> common.put(namespace, right));
+        }
+        return new Principal(name, common);
     }
 
     private static boolean includes(@Nullable Right granted, Right required) {

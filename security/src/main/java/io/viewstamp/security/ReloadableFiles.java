@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +24,19 @@ final class ReloadableFiles<T> {
 
     private final List<Path> files;
     private final Parser<T> parser;
+    private final BiFunction<T, byte[][], T> fallback;
     private volatile T value;
     private byte[][] appliedContents;
     private byte[][] previousContents;
     private String loggedErrorMessage = "";
 
     ReloadableFiles(List<Path> files, Parser<T> parser) throws IOException {
+        this(files, parser, (previous, contents) -> previous);
+    }
+
+    /** @param fallback computes the value from the previous one and from contents that {@code parser} has refused */
+    ReloadableFiles(List<Path> files, Parser<T> parser, BiFunction<T, byte[][], T> fallback) throws IOException {
+        this.fallback = fallback;
         this.files = files;
         this.parser = parser;
         appliedContents = readFiles(files);
@@ -41,7 +49,7 @@ final class ReloadableFiles<T> {
     }
 
     /**
-     * Blocks. Keeps the value if the files are unreadable or invalid.
+     * Blocks. Keeps the value if the files are unreadable, and uses the fallback if they are invalid.
      *
      * @param requireStable applies only what the previous call has also read, because a half-written file can be valid
      */
@@ -53,8 +61,7 @@ final class ReloadableFiles<T> {
             if (Arrays.deepEquals(contents, appliedContents)) {
                 loggedErrorMessage = "";
             } else if (stable || !requireStable) {
-                value = parser.parseContents(contents);
-                appliedContents = contents;
+                applyContents(contents);
                 LOG.info("Reloaded {}", files);
             }
         } catch (IOException | RuntimeException e) {
@@ -63,6 +70,21 @@ final class ReloadableFiles<T> {
                 loggedErrorMessage = problem;
                 LOG.error("Cannot reload, so the previous version stays in use: {}", problem);
             }
+        }
+    }
+
+    private void applyContents(byte[][] contents) throws IOException {
+        try {
+            value = parser.parseContents(contents);
+            appliedContents = contents;
+        } catch (IOException e) {
+            T replacement = fallback.apply(value, contents);
+            if (!replacement.equals(value)) {
+                value = replacement;
+                appliedContents = contents;
+                LOG.warn("Applied the revocations in the valid parts of {}", files);
+            }
+            throw e;
         }
     }
 

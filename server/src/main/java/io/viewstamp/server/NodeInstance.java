@@ -95,7 +95,7 @@ public final class NodeInstance {
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
                 identity.advertisedAddress(),
-                budget.getConnections(),
+                budget.getConnectionsByHost(),
                 ledger.getPeerQueues(),
                 options.maxPeerQueueBytes(),
                 options.bulkBytesPerSecond());

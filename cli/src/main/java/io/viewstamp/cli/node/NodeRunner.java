@@ -91,7 +91,7 @@ final class NodeRunner implements AutoCloseable {
                     domain,
                     eventLoopCount,
                     budget.getBuffers(),
-                    budget.getConnections(),
+                    budget.getConnectionsByHost(),
                     security)));
         } catch (IOException e) {
             throw new CommandException(ExitCode.NEGATIVE, "cannot start the etcd API: " + CommandException.describe(e));

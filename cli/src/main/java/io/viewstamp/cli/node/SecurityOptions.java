@@ -2,6 +2,7 @@ package io.viewstamp.cli.node;
 
 import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.cli.security.AccessFile;
+import io.viewstamp.cli.security.AccessFileRevocations;
 import io.viewstamp.security.NodeSecurity;
 import io.viewstamp.security.TlsFiles;
 import java.io.IOException;
@@ -48,7 +49,11 @@ final class SecurityOptions {
                 requireFile("--tls-key", keyFile));
         try {
             return NodeSecurity.start(
-                    nodeName, files, requireFile("--access-file", accessFile), AccessFile::parsePolicy);
+                    nodeName,
+                    files,
+                    requireFile("--access-file", accessFile),
+                    AccessFile::parsePolicy,
+                    AccessFileRevocations::applyRevocations);
         } catch (IOException e) {
             throw CommandException.ofUsage(CommandException.describe(e));
         }

@@ -22,7 +22,7 @@ import java.util.Set;
 
 /** The TOML format of docs/security.md. No message quotes a token's value, in which a secret may be by mistake. */
 public final class AccessFile {
-    private static final String REVOKED_KEY = "revoked-serial-numbers";
+    static final String REVOKED_KEY = "revoked-serial-numbers";
 
     private AccessFile() {}
 
@@ -52,6 +52,15 @@ public final class AccessFile {
             revokedSerialNumbers.add(new BigInteger(digits, 16));
         }
         return new AccessPolicy(clientsByName, tokensByHash, revokedSerialNumbers);
+    }
+
+    static boolean isToml(String text) {
+        try {
+            parseToml(text);
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     private static JsonNode parseToml(String text) {

@@ -1,5 +1,6 @@
 package io.viewstamp.server.budget;
 
+import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.ResourceBudget;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -13,6 +14,7 @@ public final class NodeBudget {
     private final ResourceBudget buffers;
     private final ResourceBudget sendBuffers;
     private final ResourceBudget connections;
+    private final ConnectionBudget connectionsByHost;
 
     private final Supplier<DiskSpace> diskProbe;
     private final HeapCorrection correction;
@@ -38,6 +40,7 @@ public final class NodeBudget {
         buffers = new ResourceBudget("buffer_bytes", nodeName, limits.bufferBytes());
         sendBuffers = new ResourceBudget("send_buffer_bytes", nodeName, limits.sendBufferBytes());
         connections = new ResourceBudget("connections", nodeName, limits.connectionCount());
+        connectionsByHost = new ConnectionBudget(connections);
     }
 
     /** Returns the heap for the buffered requests and responses of all APIs. */
@@ -53,6 +56,11 @@ public final class NodeBudget {
     /** Returns the client connections of all APIs. */
     public ResourceBudget getConnections() {
         return connections;
+    }
+
+    /** Returns the admission to {@link #getConnections}. */
+    public ConnectionBudget getConnectionsByHost() {
+        return connectionsByHost;
     }
 
     /** Returns the heap that the history of all groups may use at present. */

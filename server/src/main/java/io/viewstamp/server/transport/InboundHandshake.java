@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
@@ -8,7 +9,6 @@ import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
 import io.viewstamp.protocol.PeerHello.Purpose;
-import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.security.AuthenticationException;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.Principal;
@@ -45,7 +45,9 @@ final class InboundHandshake implements ChannelListener {
     public void onOpen() {
         SequencedSet<FramedChannel> pending = transport.getPendingHandshakes(channel.getLoop());
         int maxPendingCount = Math.clamp(
-                transport.getSettings().clientConnections().getLimit() / 4, MIN_PENDING_COUNT, MAX_PENDING_COUNT);
+                transport.getSettings().clientConnections().getTotal().getLimit() / 4,
+                MIN_PENDING_COUNT,
+                MAX_PENDING_COUNT);
         if (pending.size() >= maxPendingCount / transport.getReplicaLoops().size()) {
             pending.removeFirst().close();
         }
@@ -92,7 +94,7 @@ final class InboundHandshake implements ChannelListener {
             refuse(
                     reply,
                     FailureCode.OVERLOADED,
-                    transport.getSettings().clientConnections().describeRefusal());
+                    transport.getSettings().clientConnections().getTotal().describeRefusal());
         } else if (!hello.hasPeer()) {
             channel.send(reply);
             channel.setListener(transport
@@ -138,15 +140,16 @@ final class InboundHandshake implements ChannelListener {
     /** At the connection limit, closes an evictable channel if there is one. */
     private boolean tryAdmitClient() {
         Loop loop = channel.getLoop();
-        ResourceBudget connections = transport.getSettings().clientConnections();
-        if (!connections.tryAcquire(1)) {
+        ConnectionBudget connections = transport.getSettings().clientConnections();
+        String address = channel.getConnection().getRemoteAddress();
+        if (!connections.tryAcquire(address, 1)) {
             if (loop.getEvictableChannels().isEmpty()) {
                 return false;
             }
             loop.getEvictableChannels().getFirst().closeAndNotify("evicted at the connection limit");
-            connections.acquire(1);
+            connections.acquire(address);
         }
-        channel.addCloseAction(() -> connections.release(1));
+        channel.addCloseAction(() -> connections.release(address));
         return true;
     }
 

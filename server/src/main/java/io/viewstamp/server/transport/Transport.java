@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.Limits;
@@ -44,7 +45,7 @@ public final class Transport {
     public record Settings(
             String nodeName,
             String advertisedAddress,
-            ResourceBudget clientConnections,
+            ConnectionBudget clientConnections,
             ResourceBudget peerQueues,
             int maxQueueBytes,
             long bulkBytesPerSecond) {}

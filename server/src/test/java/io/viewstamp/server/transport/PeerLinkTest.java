@@ -1,5 +1,6 @@
 package io.viewstamp.server.transport;
 
+import io.viewstamp.protocol.ConnectionBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Hello;
@@ -37,7 +38,7 @@ class PeerLinkTest {
                 new Transport.Settings(
                         "n1",
                         "127.0.0.1:1",
-                        new ResourceBudget("connections", "n1", 1),
+                        new ConnectionBudget(new ResourceBudget("connections", "n1", 1)),
                         new ResourceBudget("peer_queue_bytes", "n1", 1 << 20),
                         1 << 20,
                         1 << 20),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.server.budget.ResourceLimits;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +11,6 @@ class ConnectionShareTest extends ScriptedFailureTest {
     private static final int CONNECTION_LIMIT = 8;
 
     @Test
-    @ExpectedFailure("one client can take all connections of a node")
     void clientIsServedWhileAnotherHostOpensEveryConnection() {
         startCluster(new ResourceLimits(1L << 30, 1 << 24, 1 << 24, CONNECTION_LIMIT));
         for (int index = 0; index < 10 * CONNECTION_LIMIT; index++) {

@@ -52,7 +52,8 @@ class CertificateExpiryTest {
                 "n1",
                 files,
                 Files.createFile(directory.resolve("access.toml")),
-                _ -> new AccessPolicy(Map.of(), Map.of(), Set.of()))) {
+                _ -> new AccessPolicy(Map.of(), Map.of(), Set.of()),
+                (policy, _) -> policy)) {
             assertThat(security.getCertificateExpiry()).isEqualTo(expiry);
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.cli.security.AccessFile;
+import io.viewstamp.cli.security.AccessFileRevocations;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
@@ -68,8 +69,12 @@ class OutboundAuthenticationTest {
         TlsFiles files = credentials.issueCertificate(new Identity(Identity.Kind.NODE, "n1"));
         try (PortAllocator ports = new PortAllocator();
                 ServerSocket mock = startMock(trusted, new Identity(kind, name));
-                NodeSecurity security =
-                        NodeSecurity.start("n1", files, credentials.getAccessFile(), AccessFile::parsePolicy);
+                NodeSecurity security = NodeSecurity.start(
+                        "n1",
+                        files,
+                        credentials.getAccessFile(),
+                        AccessFile::parsePolicy,
+                        AccessFileRevocations::applyRevocations);
                 Server _ = Server.start(ServerOptions.createBuilder(
                                 "n1", "127.0.0.1:" + ports.allocatePort(), directory.resolve("data"))
                         .setSeeds(List.of("127.0.0.1:" + mock.getLocalPort()))

@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.security;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.netty.GrpcSslContexts;
@@ -56,7 +57,6 @@ class UntrustedCallerTest extends SecuredClusterFixture {
     }
 
     @Test
-    @ExpectedFailure("an invalid access file leaves revoked rights in force")
     void revocationAppliesDespiteAnErrorElsewhereInTheAccessFile() throws Exception {
         TlsFiles files = credentials.getFiles(toClient("owner"));
         revokeCertificate(files);
@@ -67,10 +67,7 @@ class UntrustedCallerTest extends SecuredClusterFixture {
                     "the node has read the file",
                     TIMEOUT,
                     () -> node.readLogLines().stream().anyMatch(line -> line.contains("reed")));
-            try (RawConnection connection = connectRaw(files)) {
-                assertThat(connection.sendHello(Hello.newBuilder()).hasFailure())
-                        .isTrue();
-            }
+            waitForRefusal(files);
         } finally {
             CLIENT_TABLES.removeLast();
             writeAccessFile();
@@ -83,13 +80,7 @@ class UntrustedCallerTest extends SecuredClusterFixture {
         TlsFiles stolen = credentials.issueCertificate(new Identity(Identity.Kind.NODE, "retired"));
         revokeCertificate(stolen);
         writeAccessFile();
-        while (true) {
-            try (RawConnection connection = connectRaw(stolen)) {
-                if (connection.sendHello(Hello.newBuilder()).hasFailure()) {
-                    break;
-                }
-            }
-        }
+        waitForRefusal(stolen);
         try (ServerSocket server = FixedKeyManager.createContext(stolen)
                         .getServerSocketFactory()
                         .createServerSocket(0, 1, InetAddress.getLoopbackAddress());
@@ -99,15 +90,32 @@ class UntrustedCallerTest extends SecuredClusterFixture {
                         .accessToken(() -> WRITER_TOKEN)
                         .timeout(Duration.ofSeconds(30))
                         .build()) {
-            var _ = client.getNamespace("orders").getAsync("key");
-            byte[] hello;
-            try (RawConnection connection = new RawConnection(server.accept())) {
-                hello = connection.readFrame();
-            } catch (IOException refusal) {
-                hello = new byte[0];
+            CompletableFuture<?> call = client.getNamespace("orders").getAsync("key");
+            server.setSoTimeout(1000);
+            byte[] hello = new byte[0];
+            while (hello.length == 0 && !call.isDone()) {
+                try (RawConnection connection = new RawConnection(server.accept())) {
+                    hello = connection.readFrame();
+                } catch (IOException _) {
+                    // The client also closes a connection whose handshake is slow, and then opens another.
+                }
             }
             client.abort();
             assertThat(new String(hello, StandardCharsets.UTF_8)).doesNotContain(WRITER_TOKEN);
+        }
+    }
+
+    private void waitForRefusal(TlsFiles files) throws Exception {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (true) {
+            try (RawConnection connection = connectRaw(files)) {
+                if (connection.sendHello(Hello.newBuilder()).hasFailure()) {
+                    return;
+                }
+            }
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("the time left for the revocation")
+                    .isPositive();
         }
     }
 }

@@ -1,0 +1,113 @@
+package io.viewstamp.cli.security;
+
+import io.viewstamp.security.AccessPolicy;
+import io.viewstamp.security.ByteOrderMark;
+import io.viewstamp.security.Principal;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What an invalid {@link AccessFile} revokes. Each table is parsed alone, so that an error affects only its own. */
+public final class AccessFileRevocations {
+    /** No valid string of an access file contains the comment character. */
+    private static final Pattern COMMENT = Pattern.compile("#.*");
+
+    private static final Pattern TABLE_START = Pattern.compile("(?m)^(?=[ \\t]*\\[)");
+
+    /** Also matches below a table header, where the key is invalid. */
+    private static final Pattern REVOKED_LIST = Pattern.compile(AccessFile.REVOKED_KEY + "[^\\]]*");
+
+    private static final Pattern SERIAL_NUMBER = Pattern.compile("[\"'](\\p{XDigit}[\\p{XDigit}:]{0,95})[\"']");
+
+    private final String text;
+
+    // Of the valid tables.
+    private final Map<String, Principal> clientsByName = new HashMap<>();
+    private final Map<String, AccessPolicy.Token> tokensByHash = new HashMap<>();
+
+    /** The invalid tables, and the names of the clients that have several tables. */
+    private final StringBuilder ambiguousText = new StringBuilder();
+
+    private boolean mayBeTruncated;
+
+    private AccessFileRevocations(String fileText) {
+        text = COMMENT.matcher(ByteOrderMark.removeMarks(fileText)).replaceAll("");
+        TABLE_START.splitAsStream(text).forEach(this::addTable);
+    }
+
+    /** Returns {@code previous} without the certificates, clients, rights and tokens that {@code text} revokes. */
+    public static AccessPolicy applyRevocations(AccessPolicy previous, String text) {
+        return new AccessFileRevocations(text).restrictPolicy(previous);
+    }
+
+    private void addTable(String table) {
+        try {
+            AccessPolicy policy = AccessFile.parsePolicy(table);
+            policy.clientsByName().forEach((name, principal) -> {
+                if (clientsByName.put(name, principal) != null) {
+                    ambiguousText.append(name).append('\n');
+                }
+            });
+            tokensByHash.putAll(policy.tokensByHash());
+            mayBeTruncated = false;
+        } catch (IllegalArgumentException _) {
+            ambiguousText.append(table);
+            mayBeTruncated = !AccessFile.isToml(table);
+        }
+    }
+
+    private AccessPolicy restrictPolicy(AccessPolicy previous) {
+        Map<String, Principal> keptClients = new HashMap<>();
+        Set<String> unchangedNames = new HashSet<>();
+        previous.clientsByName().forEach((name, principal) -> {
+            Principal listed = clientsByName.get(name);
+            if (isAmbiguous(name, listed)) {
+                keptClients.put(name, principal);
+                unchangedNames.add(name);
+            } else if (listed != null) {
+                keptClients.put(name, principal.intersectRights(listed));
+            }
+        });
+        Map<String, AccessPolicy.Token> keptTokens = new HashMap<>();
+        previous.tokensByHash().forEach((hash, token) -> {
+            String name = token.principal().name();
+            Principal principal = keptClients.get(name);
+            AccessPolicy.Token listed = unchangedNames.contains(name) ? token : tokensByHash.get(hash);
+            if (principal != null && listed != null && listed.principal().name().equals(name)) {
+                keptTokens.put(
+                        hash,
+                        new AccessPolicy.Token(principal, Collections.min(List.of(token.expiry(), listed.expiry()))));
+            }
+        });
+        Set<BigInteger> serialNumbers = new HashSet<>(previous.revokedSerialNumbers());
+        serialNumbers.addAll(findSerialNumbers());
+        return new AccessPolicy(keptClients, keptTokens, serialNumbers);
+    }
+
+    private boolean isAmbiguous(String name, @Nullable Principal listed) {
+        if (listed == null && (mayBeTruncated || clientsByName.isEmpty())) {
+            return true;
+        }
+        return Pattern.compile("(?<![\\w-])" + Pattern.quote(name) + "(?![\\w-])")
+                .matcher(ambiguousText)
+                .find();
+    }
+
+    private Set<BigInteger> findSerialNumbers() {
+        return REVOKED_LIST
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .flatMap(list -> SERIAL_NUMBER.matcher(list).results())
+                .map(match -> new BigInteger(match.group(1).replace(":", ""), 16))
+                .collect(Collectors.toSet());
+    }
+}
