@@ -14,8 +14,14 @@ expired tokens, and python-etcd3 never. All four were checked in their sources.
 outcome, for a dropped response and for an internal error during a write.
 
 **Failed attempts and alternatives.** Waiting until the caller's deadline was considered: calls without one would hang
-throughout an outage. No server can prevent npm's retry after a broken connection or its own deadline, because the
-repetition is identical to a new call. The manual gives the option that disables it.
+throughout an outage.
+
+**Why npm's retry after a broken connection is open.** A mock server recorded the requests of `etcd3` 1.1.2 in two cases: its own
+repetition of a put after a broken connection, and a second call of `put()` after the first had succeeded and the connection had then
+closed. The HTTP/2 stream id, all headers and the message were the same bytes. The first must not apply and the second must, so a
+server would have to know whether the first response arrived. A PING after each response cannot tell it: the connection can break
+between the response and the acknowledgement. Any rule that discards the repetition therefore also discards an acknowledged
+write, which is worse. The client must send a request number or stop repeating; the manual gives the option for the latter.
 
 **Tests.** `EtcdFaultTest.goAndNodeClientsDoNotRepeatAWriteWithUnknownOutcome`.
 `putOfTheNodeClientAppliesOnceAcrossABrokenConnection` is expected to fail.

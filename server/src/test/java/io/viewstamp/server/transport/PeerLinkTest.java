@@ -1,8 +1,8 @@
 package io.viewstamp.server.transport;
 
-import io.viewstamp.protocol.ConnectionBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;

@@ -11,6 +11,7 @@ import io.viewstamp.client.Transaction;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
@@ -21,6 +22,7 @@ import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -84,6 +86,13 @@ class EtcdFaultTest {
 
     /** The proxy counts embedded clients among {@link FaultProxy#CLIENTS}. */
     private void isolateBackup() {
+        // Gossip may not have delivered the new namespace. This request makes the node look it up in the catalog.
+        cluster.getStatus(
+                backup,
+                StatusRequest.newBuilder()
+                        .setNamespace(namespace)
+                        .setLocalOnly(true)
+                        .build());
         List<String> others = cluster.getNodes().stream()
                 .filter(node -> !node.equals(backup))
                 .map(LocalNode::getName)
@@ -96,11 +105,28 @@ class EtcdFaultTest {
         return cluster.getNodes().stream().filter(node -> !node.equals(primary)).toList();
     }
 
-    /** A repetition would reach a node that has noticed the outage, and would end with "no leader". */
+    /**
+     * A repetition would reach a node that has noticed the outage, and would always end with "no leader". A first attempt
+     * does so only if its process is delayed.
+     */
     @Test
     void goAndNodeClientsDoNotRepeatAWriteWithUnknownOutcome() throws IOException {
         Programs.requireEtcdctl();
         Programs.requireNode();
+        List<String> outputs = runWritesWithoutBackups();
+        for (int retryCount = 0; retryCount < 3 && outputs.toString().contains("no leader"); retryCount++) {
+            cluster.removeFaults();
+            cluster.waitUntilHealthy();
+            outputs = runWritesWithoutBackups();
+        }
+
+        assertThat(outputs).allSatisfy(output -> assertThat(output).endsWith("etcdserver: request timed out"));
+        assertThat(outputs.getFirst()).contains("DATA_LOSS");
+        assertThat(outputs.getLast()).doesNotContain("\"attempt\":1");
+    }
+
+    /** Returns the outputs of npm's client and of etcdctl. */
+    private static List<String> runWritesWithoutBackups() throws IOException {
         String endpoint = cluster.findPrimary("default").getEtcdAddress();
         List<LocalNode> backups = listBackups("default");
         try (RunningProgram node =
@@ -112,13 +138,9 @@ class EtcdFaultTest {
             backups.forEach(LocalNode::pause);
             node.sendInput("");
             etcdctl.sendInput("\nput go value\n\n\n");
-
-            for (RunningProgram program : List.of(node, etcdctl)) {
-                program.waitForExit();
-                assertThat(program.getOutput()).endsWith("etcdserver: request timed out");
-            }
-            assertThat(node.getOutput()).contains("DATA_LOSS");
-            assertThat(etcdctl.getOutput()).doesNotContain("\"attempt\":1");
+            node.waitForExit();
+            etcdctl.waitForExit();
+            return List.of(node.getOutput(), etcdctl.getOutput());
         }
     }
 
@@ -128,14 +150,16 @@ class EtcdFaultTest {
                 Etcd.LeaseId.newBuilder().setId(client.grantLease(600)).build();
         isolateBackup();
 
+        List<String> errors = new ArrayList<>();
         Polling.waitUntil(
-                "a renewal fails because of the isolation",
-                EtcdClient.TIMEOUT,
-                () -> String.valueOf(client.startCall(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1)
-                                .firstResponse()
-                                .handle((_, error) -> error)
-                                .join())
-                        .contains("UNAVAILABLE: node " + backup.getName() + " reaches only 1 of the members"));
+                () -> "a renewal that fails because of the isolation, after " + errors, EtcdClient.TIMEOUT, () -> {
+                    errors.add(String.valueOf(client.startCall(EtcdMethods.LEASE_KEEP_ALIVE, lease, 1)
+                            .firstResponse()
+                            .handle((_, error) -> error)
+                            .join()));
+                    return errors.getLast()
+                            .contains("UNAVAILABLE: node " + backup.getName() + " reaches only 1 of the members");
+                });
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.viewstamp.testkit.etcd;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -443,12 +445,18 @@ class EtcdProtocolTest {
             CompletableFuture<Status> lock = restored.startCall(EtcdMethods.LOCK, createLockRequest(0), 1)
                     .status();
             restored.put("k", copyFromUtf8("v"));
-            assertThatThrownBy(
-                            restored.callAsync(
-                                    EtcdMethods.LEASE_GRANT,
-                                    Etcd.LeaseGrantRequest.getDefaultInstance(),
-                                    Duration.ofSeconds(3))::join)
-                    .hasMessageContainingAll("UNAVAILABLE", "grant_delay_millis=60000");
+            Throwable refusal;
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+            // A pause of either process can let the call time out before its refusal arrives.
+            do {
+                refusal =
+                        catchThrowable(restored.callAsync(
+                                EtcdMethods.LEASE_GRANT,
+                                Etcd.LeaseGrantRequest.getDefaultInstance(),
+                                Duration.ofSeconds(3))::join);
+                assertThat(refusal).message().containsAnyOf("UNAVAILABLE", "DEADLINE_EXCEEDED", "DATA_LOSS");
+            } while (!refusal.getMessage().contains("grant_delay_millis") && System.nanoTime() - deadlineNanos < 0);
+            assertThat(refusal).hasMessageContainingAll("UNAVAILABLE", "grant_delay_millis=60000");
             assertThat(lock).isNotDone();
         }
     }

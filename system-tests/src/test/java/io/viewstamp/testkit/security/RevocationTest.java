@@ -25,19 +25,21 @@ class RevocationTest extends SecuredClusterFixture {
     @ParameterizedTest
     @ValueSource(strings = {"revocation", "removal", "restriction", "certificate-expiry", "token-expiry"})
     void openStreamsEndWithTheirCredential(String name) throws Exception {
-        Instant expiry = Instant.now().plusSeconds(name.endsWith("expiry") ? 10 : 3600);
-        String token = name.equals("token-expiry") ? "secret-of-" + name : "";
-        TlsFiles files = token.isEmpty() ? credentials.issueCertificate(toClient(name), expiry) : null;
-        String table = "[clients.%s]\nread = ['orders']\ntokens = [{ sha256 = '%s', expires = %s }]\n"
-                .formatted(name, AccessPolicy.hashToken("secret-of-" + name), expiry);
+        String secret = "secret-of-" + name;
+        String table = "[clients.%s]\nread = ['orders']\ntokens = [{ sha256 = '%s' }]\n"
+                .formatted(name, AccessPolicy.hashToken(secret));
         CLIENT_TABLES.add(table);
         writeAccessFile();
         for (LocalNode reloading : cluster.getNodes()) {
-            try (EtcdCaller etcd = new EtcdCaller(reloading.getEtcdAddress(), caFile, files, token)) {
+            try (EtcdCaller etcd = new EtcdCaller(reloading.getEtcdAddress(), caFile, null, secret)) {
                 Polling.waitUntil(
                         "the reload", TIMEOUT, () -> etcd.readKey("orders").waitForCode() == Status.Code.OK);
             }
         }
+        String token = name.equals("token-expiry") ? secret : "";
+        // Only the opening of the streams must precede this expiry.
+        Instant expiry = Instant.now().plusSeconds(name.equals("certificate-expiry") ? 30 : 3600);
+        TlsFiles files = token.isEmpty() ? credentials.issueCertificate(toClient(name), expiry) : null;
         try (ViewstampClient client = openClient(files, token);
                 RawConnection raw = connectRaw(files);
                 RawConnection unaffected = connectAs("reader");
@@ -52,6 +54,10 @@ class RevocationTest extends SecuredClusterFixture {
                 case "revocation" -> revokeCertificate(files);
                 case "removal" -> CLIENT_TABLES.remove(table);
                 case "restriction" -> CLIENT_TABLES.set(CLIENT_TABLES.indexOf(table), table.replace("orders", "other"));
+                case "token-expiry" ->
+                    CLIENT_TABLES.set(
+                            CLIENT_TABLES.indexOf(table),
+                            table.replace(" }", ", expires = " + Instant.now().plusSeconds(10) + " }"));
                 default -> {}
             }
             writeAccessFile();
