@@ -24,8 +24,13 @@ now counts as state. And the first 16 KiB of any message passed, so small overwr
 
 **Test.** `MemoryPressureTest.pausedBackup...`, `MemoryLedgerTest`.
 
-**Cost.** New keys are refused at 60 to 70% of the heap instead of 75%; the scenario stores about 117 MB instead of 146 MB. Backups decode each entry
+**Cost.** Below 512 MiB, new keys are refused at as little as 60% of the heap instead of 75%; the scenario stores about 117 MB instead of 146 MB. Backups decode each entry
 twice.
 
-`MemoryBudgetTest` required the former limit of 75%, which is part of the cause. Its heap grew from 4 to 5 MiB, so that the limit stays 3 MiB and its
-workloads still meet that limit where they did. It no longer requires that 70% of a heap can be filled, and its bound for a returning backup is 80% of the larger heap.
+At first larger heaps had 70% too. They need the slack, but not 8% between the target of the checkpoints and the total at which writes wait: 3% of 512 MiB is
+nearly as much as 8% of 256 MiB. They now have 75% again, and writes wait at the same total. At 256 MiB, 75% is 174 MiB; with 24 MiB of an empty node, 48 MiB of
+young generation and 16 MiB of buffers, that exceeds the heap before any log.
+
+`MemoryBudgetTest` simulates a heap of 4 MiB and required the limit of 75%. Its heap grew to 5 MiB, so that the limit stays 3 MiB and its workloads still meet
+that limit where they did; its bound for a returning backup is 80% of the larger heap. Giving 4 MiB the proportions of a large heap failed: the allowance for
+small writes is then 2% of the heap per update, and a backup falls behind. `MemoryLedgerTest` checks the limits of real heaps.

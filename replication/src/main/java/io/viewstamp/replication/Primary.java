@@ -83,6 +83,11 @@ final class Primary implements Role {
         return canAppend() && appendWindow.isOpen(getUncommittedBytes()) && !isWaitingForLearner();
     }
 
+    boolean hasCommittedEntries(String node) {
+        BackupProgress backup = findBackup(node);
+        return backup != null && backup.getDurableOpNumber() >= state.getCommitNumber();
+    }
+
     private boolean isWaitingForLearner() {
         return reconfiguration != null
                 && reconfiguration.hasLaggingLearner()

@@ -33,6 +33,9 @@ public interface Replica {
     /** Returns true if a client's command should be submitted now. The service's own entries need not wait for that. */
     boolean isAcceptingCommands();
 
+    /** Returns true if this is the primary, and {@code backup} has acknowledged every committed entry. */
+    boolean hasCommittedEntries(String backup);
+
     /**
      * Appends a command; may be called from within {@link ReplicaHost#execute}, {@link ReplicaHost#onServingChanged}
      * and a confirmed action.

@@ -219,6 +219,11 @@ public final class ViewstampedReplica implements Replica {
     }
 
     @Override
+    public boolean hasCommittedEntries(String backup) {
+        return transitions.getRole() instanceof Primary primary && primary.hasCommittedEntries(backup);
+    }
+
+    @Override
     public long submit(byte[] command) {
         if (!LogEntries.isCommand(command)) {
             throw new IllegalArgumentException("a command must not be empty or start with a zero byte");

@@ -55,7 +55,11 @@ public final class MemberCapacity {
 
     /** Returns false if this node is unreachable, or if no wait would open its window. */
     public boolean canFollowLog() {
-        return reachable && !report.getPressure().getCannotFreeLog();
+        return reachable && !cannotFreeLog();
+    }
+
+    public boolean cannotFreeLog() {
+        return getReport().getPressure().getCannotFreeLog();
     }
 
     /** Returns false if a write should wait. One that may pass can exceed the window, which then stays closed longer. */

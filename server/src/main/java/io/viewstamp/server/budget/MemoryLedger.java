@@ -40,6 +40,9 @@ public final class MemoryLedger {
     /** Transfers lose their logs when the window has been closed for this long, as they would stall every group. */
     private static final long MAX_PINNED_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Primaries stop waiting for this node when its logs have kept the window closed for this long. */
+    private static final long MAX_LOG_STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private record Reservation(long bytes, long expiryNanos) {}
 
     /**
@@ -66,6 +69,7 @@ public final class MemoryLedger {
     private volatile MemoryPlan plan;
     private volatile LogLimits logLimits = LogLimits.UNLIMITED;
     private volatile boolean cannotFreeLog;
+    private boolean lacksDiskSpace;
     private CapacityReport report;
     private long windowOpenNanos;
 
@@ -129,7 +133,7 @@ public final class MemoryLedger {
         return receivedBytes.get() < plan.getReceivableBytes(addedBytes + unmeasuredBytes);
     }
 
-    /** Returns true if the logs are near their limit, and the disk has no room for a checkpoint. */
+    /** Returns true if the logs are near their limit, and checkpoints lack disk space or are too slow. */
     public boolean cannotFreeLog() {
         return cannotFreeLog;
     }
@@ -280,10 +284,13 @@ public final class MemoryLedger {
                 .mapToLong(account -> account.unmeasuredBytes)
                 .sum();
         receivedBytes.set(0);
-        cannotFreeLog = isThrottling() && accounts.values().stream().anyMatch(account -> account.lacksDiskSpace);
         if (report.getWindowBytes() > 0) {
             windowOpenNanos = nowNanos;
         }
+        lacksDiskSpace = accounts.values().stream().anyMatch(account -> account.lacksDiskSpace);
+        boolean isLogStalled =
+                plan.exceedsLogLimit() && (cannotFreeLog || nowNanos - windowOpenNanos >= MAX_LOG_STALL_NANOS);
+        cannotFreeLog = isThrottling() && (lacksDiskSpace || isLogStalled);
         logLimits = computeLogLimits(nowNanos - windowOpenNanos >= MAX_PINNED_STALL_NANOS);
         report = createReport();
         getMember(nodeName).setReport(report);
@@ -374,6 +381,7 @@ public final class MemoryLedger {
                 .setPressure(MemoryPressure.newBuilder()
                         .setLevel(plan.getPressureLevel())
                         .setCannotFreeLog(cannotFreeLog)
+                        .setLacksDiskSpace(lacksDiskSpace)
                         .setAvailableWriteBytes(plan.getSpareBytes() / writerCount)
                         .setMaxWriteBytes(plan.getSettledSpareBytes() / writerCount)
                         .setRefusesEntries(accounts.values().stream().anyMatch(account -> account.refusesEntries)))

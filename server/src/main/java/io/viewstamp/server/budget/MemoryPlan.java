@@ -16,16 +16,15 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     private static final int MIN_SLACK_PERCENT = 15;
     private static final int MAX_SLACK_PERCENT = 25;
 
-    /** Writes that add keys are refused when the state is this far below the throttling threshold. */
-    private static final int HEADROOM_PERCENT = 15;
+    /** The history and the logs of a full node. */
+    private static final int FULL_RECLAIMABLE_PERCENT = 7;
 
     /** Stays between a state beyond its limit and the throttling threshold, so that such a node still serves. */
     private static final int MIN_HEADROOM_PERCENT = 8;
 
-    /** Compactions and checkpoints keep the total this far below the throttling threshold. */
-    private static final int TARGET_SPARE_PERCENT = 8;
-
-    private static final int LOW_SPARE_PERCENT = 4;
+    // The bounds of the target of the spare memory.
+    private static final int MIN_SPARE_PERCENT = 3;
+    private static final int MAX_SPARE_PERCENT = 8;
 
     /** The node is exhausted when the total is this far above the throttling threshold. */
     private static final int EXHAUSTION_PERCENT = 3;
@@ -33,7 +32,7 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     /** Sessions, elections and watches may add this much to the limit of the state. */
     private static final int RESERVE_PERCENT = 5;
 
-    /** The limit of release 0.2.0, whose nodes may have that many keys. */
+    /** The limit of a large heap. Release 0.2.0 has filled small ones as far. */
     private static final int MAX_STORED_STATE_PERCENT = 75;
 
     /** A member catches up until its state and history are this far beyond what any primary admits. */
@@ -58,6 +57,16 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
                 getPercent(MAX_SLACK_PERCENT));
     }
 
+    /**
+     * Returns how far below the throttling threshold compactions and checkpoints keep the total. Like the slack, it is a
+     * larger part of a small heap, of which a single write takes more.
+     */
+    private long getTargetSpareBytes() {
+        return Math.min(
+                getPercent(MAX_SPARE_PERCENT),
+                getPercent(MIN_SPARE_PERCENT) + getSlackBytes() - getPercent(MIN_SLACK_PERCENT));
+    }
+
     /** Returns the total at which writes wait, because they outpace the checkpoints, the compactions or the disk. */
     long getThrottleBytes() {
         return Math.max(heapBytes - getSlackBytes(), usage.stateBytes() + getPercent(MIN_HEADROOM_PERCENT));
@@ -69,7 +78,7 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     }
 
     long getLimitBytes() {
-        return heapBytes - getSlackBytes() - getPercent(HEADROOM_PERCENT);
+        return heapBytes - getSlackBytes() - getTargetSpareBytes() - getPercent(FULL_RECLAIMABLE_PERCENT);
     }
 
     /** Returns by how much sessions and elections may enlarge the state. */
@@ -93,8 +102,7 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
 
     private long getReclaimableLimitBytes() {
         return Math.max(
-                getThrottleBytes() - getPercent(TARGET_SPARE_PERCENT) - usage.stateBytes(),
-                getPercent(MIN_RECLAIMABLE_PERCENT));
+                getThrottleBytes() - getTargetSpareBytes() - usage.stateBytes(), getPercent(MIN_RECLAIMABLE_PERCENT));
     }
 
     long getHistoryLimitBytes() {
@@ -104,6 +112,11 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     /** Returns the size that checkpoints keep the logs within. */
     long getLogLimitBytes() {
         return Math.min(getMaxLogBytes(), getReclaimableLimitBytes() - getHistoryLimitBytes());
+    }
+
+    /** Counts the snapshots and queues too, which also wait for the disk. */
+    boolean exceedsLogLimit() {
+        return usage.logBytes() + usage.transientBytes() >= getLogLimitBytes();
     }
 
     /** Returns the size of the logs at which writes wait even if the heap has room. */
@@ -133,7 +146,7 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
         if (getReceivableBytes(0) <= 0) {
             return MemoryPressure.Level.EXHAUSTED;
         }
-        return getSpareBytes() < getPercent(LOW_SPARE_PERCENT) || getFreeLogBytes() < getMaxLogBytes() / 4
+        return getSpareBytes() < getTargetSpareBytes() / 2 || getFreeLogBytes() < getMaxLogBytes() / 4
                 ? MemoryPressure.Level.THROTTLING
                 : MemoryPressure.Level.NORMAL;
     }

@@ -144,7 +144,7 @@ final class GroupBudget {
         }
     }
 
-    /** A backup without disk space can stay behind, but a primary would stop the writes of its group. */
+    /** A backup that cannot free its log can stay behind, but a primary would stop the writes of its group. */
     private void requestPrimaryTransfer() {
         long nowNanos = group.getNanoTime();
         if (primaryTransferNanos != NO_TRANSFER && nowNanos - primaryTransferNanos < PRIMARY_TRANSFER_INTERVAL_NANOS) {

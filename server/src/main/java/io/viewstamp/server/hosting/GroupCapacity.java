@@ -74,9 +74,9 @@ final class GroupCapacity {
         List<MemberCapacity> capacities = getMembers();
         for (int index = 0; index < capacities.size(); index++) {
             MemberCapacity member = capacities.get(index);
-            if (!member.canFollowLog()
+            if (member.cannotFreeLog()
                     && !memberNames.get(index).equals(group.getNodeName())
-                    && canMajorityFollowLog()) {
+                    && isMajorityFollowingLog()) {
                 continue;
             }
             if (!member.isWindowOpen(isSmall, nowNanos)
@@ -87,23 +87,27 @@ final class GroupCapacity {
         return null;
     }
 
-    /** Returns true if the group can commit while its members without disk space stay behind. */
-    private boolean canMajorityFollowLog() {
-        int count = 0;
-        for (MemberCapacity member : getMembers()) {
-            count += member.canFollowLog() ? 1 : 0;
-        }
-        return count > members.size() / 2;
+    /**
+     * Returns true if the group commits without the members that cannot free their logs. A backup accepts entries that
+     * the quorum needs even beyond its memory, so a majority that is only reachable does not suffice.
+     */
+    private boolean isMajorityFollowingLog() {
+        return memberNames.stream().filter(this::isFollowingLog).count() > memberNames.size() / 2;
+    }
+
+    private boolean isFollowingLog(String member) {
+        return ledger.getMember(member).canFollowLog()
+                && (member.equals(group.getNodeName()) || group.getReplica().hasCommittedEntries(member));
     }
 
     /** Returns the members that could serve writes in place of a primary that cannot free its log. */
     List<String> listSuccessors() {
-        return canMajorityFollowLog()
-                ? memberNames.stream()
-                        .filter(name -> !name.equals(group.getNodeName())
-                                && ledger.getMember(name).canFollowLog())
-                        .toList()
-                : List.of();
+        List<String> names = group.getReplica().getConfiguration().members();
+        List<String> successors = names.stream()
+                .filter(name -> !name.equals(group.getNodeName())
+                        && ledger.getMember(name).canFollowLog())
+                .toList();
+        return successors.size() > names.size() / 2 ? successors : List.of();
     }
 
     private static boolean exceedsLimit(long costBytes, CapacityReport report, ToLongFunction<MemoryPressure> limit) {
@@ -124,7 +128,7 @@ final class GroupCapacity {
                         + (ledger.getMember(blockingMember)
                                         .getReport()
                                         .getPressure()
-                                        .getCannotFreeLog()
+                                        .getLacksDiskSpace()
                                 ? "disk_bytes for a checkpoint"
                                 : MemoryLedger.HEAP + " or log_bytes");
     }

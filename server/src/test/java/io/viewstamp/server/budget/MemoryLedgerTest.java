@@ -1,12 +1,15 @@
 package io.viewstamp.server.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.lang.ref.Reference;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryLedgerTest {
     private static final long MEBIBYTE = 1 << 20;
@@ -30,6 +33,16 @@ class MemoryLedgerTest {
                         0);
         ledger.update(0);
         return ledger.getReport();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"256, 60", "512, 75", "1024, 75", "16384, 75"})
+    void stateMayFillThreeQuartersOfALargeHeap(long heapMebibytes, double expectedPercent) {
+        ResourceLimits limits = ResourceLimits.deriveLimits(heapMebibytes * MEBIBYTE, MEBIBYTE, 10_000);
+        long limitBytes =
+                new MemoryLedger("n1", new NodeBudget("n1", limits)).getReport().getLimitBytes();
+
+        assertThat(100.0 * limitBytes / ((heapMebibytes - 24) * MEBIBYTE)).isCloseTo(expectedPercent, within(0.01));
     }
 
     @Test

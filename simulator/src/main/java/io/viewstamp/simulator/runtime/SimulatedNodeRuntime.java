@@ -49,6 +49,10 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
         List.of(walThread, backgroundThread, blockingThread).forEach(thread -> thread.stall(durationNanos));
     }
 
+    public void stallCheckpoints(long durationNanos) {
+        backgroundThread.stall(durationNanos);
+    }
+
     /** Adds {@code syncNanos} to each batch of the WAL. */
     public void setSyncNanos(long syncNanos) {
         walThread.setTaskNanos(syncNanos);

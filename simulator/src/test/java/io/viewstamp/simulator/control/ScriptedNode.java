@@ -147,6 +147,10 @@ public final class ScriptedNode {
         runtime.stallDisk(durationMillis * Scheduler.MILLISECOND);
     }
 
+    public void stallCheckpoints(long durationMillis) {
+        runtime.stallCheckpoints(durationMillis * Scheduler.MILLISECOND);
+    }
+
     /** Takes effect at the next start. */
     public void setReplicaLoopCount(int count) {
         replicaLoopCount = count;

@@ -242,6 +242,38 @@ class MemoryPressureTest extends ScriptedFailureTest {
         cluster.waitUntil("the member has caught up", this::haveEqualCommitNumbers);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithAStalledCheckpointStopsNoOverwrite(boolean isPrimary) {
+        startCluster(LIMITS);
+        putValues("key", 100);
+        String node = isPrimary ? primary : backups.getFirst();
+        cluster.getNode(node).stallCheckpoints(120_000);
+
+        for (int round = 0; round < 6; round++) {
+            putValues("key", 100);
+            assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(HEAP_BYTES * 85 / 100);
+        }
+        assertThat(haveEqualCommitNumbers()).isFalse();
+
+        cluster.runForMillis(120_000);
+        cluster.waitUntil("the member has caught up", this::haveEqualCommitNumbers);
+    }
+
+    @Test
+    void memberWithAStalledCheckpointDelaysWritesWhileTheQuorumNeedsIt() {
+        startCluster(LIMITS);
+        putValues("key", 100);
+        cluster.getNode(backups.getFirst()).stallCheckpoints(120_000);
+        cluster.getNode(backups.getLast()).kill();
+
+        client.startCalls(1000, 50, _ -> client.namespace.putAsync("key0", VALUE));
+
+        assertThat(getUsedBytes(backups.getFirst(), "heap_bytes")).isLessThan(HEAP_BYTES * 85 / 100);
+        cluster.runForMillis(120_000);
+        client.put("key0", VALUE);
+    }
+
     @Test
     @ExpectedFailure("The balancer moves no replica away from a full node while other nodes have room")
     void fullNodeIsRelievedByALargerOne() {
