@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 
 /** The budgets of one node, which outlive a reopening of its storage. Thread-safe. */
 public final class NodeBudget {
-    /** The heap of an idle connection. */
-    static final int CONNECTION_BYTES = 4096;
+    /** The heap of an idle connection of the etcd API. A native one takes less than half. */
+    static final int CONNECTION_BYTES = 9 * 1024;
 
     private final ResourceLimits limits;
     private final ResourceBudget buffers;

@@ -2,6 +2,8 @@ package io.viewstamp.testkit.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Metadata;
+import io.grpc.StatusRuntimeException;
 import io.viewstamp.client.ClientBuilder;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
@@ -19,6 +21,7 @@ import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.testkit.proxy.LinkFault;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -51,6 +54,7 @@ class RandomLoadTest {
     private static final List<String> NAMESPACES = List.of("a", "b", "c");
     private static final String SLOW_CLIENT = "slow";
     private static final int WORKER_COUNT = 8;
+    private static final Duration SESSION_TTL = Duration.ofSeconds(60);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(4);
 
@@ -69,7 +73,7 @@ class RandomLoadTest {
 
         CheckedWriter(Namespace namespace) {
             this.namespace = namespace;
-            leadership = namespace.openSession(Duration.ofSeconds(60)).campaign("checked", "");
+            leadership = namespace.openSession(SESSION_TTL).campaign("checked", "");
             writeNextKey();
         }
 
@@ -83,6 +87,15 @@ class RandomLoadTest {
             } catch (OutcomeUnknownException e) {
                 // The key may exist or not.
             }
+        }
+
+        /** A grant ends by itself if the outage takes most of its TTL, as it may on a slow machine. */
+        void checkLeadership(long outageStartNanos) {
+            boolean isKept = namespace.getLeader("checked").isPresent() && leadership.isLeader();
+            Duration outage = Duration.ofNanos(System.nanoTime() - outageStartNanos);
+            assertThat(isKept || outage.compareTo(SESSION_TTL.dividedBy(2)) > 0)
+                    .as("leadership after an outage of %s", outage)
+                    .isTrue();
         }
 
         void checkKeys() {
@@ -109,9 +122,11 @@ class RandomLoadTest {
 
             assertThat(cluster.getUnexpectedExits()).isEmpty();
             assertThat(writers).allMatch(writer -> writer.leadership.isLeader());
+            long killNanos = System.nanoTime();
             cluster.getNodes().forEach(LocalNode::kill);
             cluster.startNodes(cluster.getNodes());
             cluster.waitUntilHealthy();
+            writers.forEach(writer -> writer.checkLeadership(killNanos));
             writers.forEach(CheckedWriter::checkKeys);
 
             assertThat(refusals).allMatch(message -> message.matches(".*(memory_bytes|disk_bytes|quota_bytes).*"));
@@ -192,10 +207,11 @@ class RandomLoadTest {
         try (ViewstampClient client = builder.timeout(CALL_TIMEOUT).build();
                 EtcdClient etcd = EtcdClient.createWithOwnLoop(etcdEndpoint, "")) {
             while (!isStopped) {
-                RandomBursts bursts = new RandomBursts(
-                        workerRandom,
-                        client.getNamespace(NAMESPACES.get(workerRandom.nextInt(NAMESPACES.size()))),
-                        etcd);
+                Namespace namespace = client.getNamespace(NAMESPACES.get(workerRandom.nextInt(NAMESPACES.size())));
+                if (workerRandom.nextInt(4) == 0) {
+                    new RandomSequences(workerRandom, client, namespace, etcd, this::recordOutcome).runSequence();
+                }
+                RandomBursts bursts = new RandomBursts(workerRandom, namespace, etcd);
                 boolean grows = workerRandom.nextBoolean() && !hasBeenFull();
                 (grows ? bursts.startGrowth() : bursts.startBurst()).forEach(this::recordOutcome);
             }
@@ -210,6 +226,11 @@ class RandomLoadTest {
             outcome = e.getCause().getClass().getSimpleName();
             if (e.getCause() instanceof QuotaExceededException refusal) {
                 refusals.add(refusal.getMessage().replaceAll("[0-9]+", "N"));
+            } else if (e.getCause() instanceof StatusRuntimeException failure
+                    && String.valueOf(failure.getMessage()).contains("database space exceeded")) {
+                byte[] cause = failure.getTrailers()
+                        .get(Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER));
+                refusals.add(new String(cause, StandardCharsets.UTF_8).replaceAll("[0-9]+", "N"));
             }
         }
         countsByOutcome.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
