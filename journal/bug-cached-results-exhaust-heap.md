@@ -8,7 +8,7 @@
 removed its results, and nothing limited the clients of all namespaces.
 
 **Fix.** Results stay encoded, in chunks, also in a snapshot, whose bytes are unchanged. While memory is short, `ResultEvictor` logs a write whose
-request number is below its lowest pending number. Every release then discards the idle client's results and executes nothing. Unregistering such a
+request number is below its lowest pending number. Its execution discards the idle client's results and nothing else. Unregistering such a
 client would also have disturbed its next write, so that is done only for surplus registrations beyond the reserve.
 
 **Test.** `HeapAccountingTest` (cached ranges), `ResultEvictorTest`.

@@ -86,8 +86,12 @@ final class ClientTable {
         if (client == null) {
             throw new RequestException(FailureCode.CLIENT_EVICTED, "client_id=" + clientId + " is not registered");
         }
-        client.lowestPendingNumber = Math.max(client.lowestPendingNumber, lowestPendingNumber);
-        while (client.getResultBytes() > 0 && client.getFirstResultNumber() < client.lowestPendingNumber) {
+        // Only ResultEvictor logs a lower number. The client has not abandoned those requests, so it must get
+        // CLIENT_EVICTED.
+        if (number >= lowestPendingNumber) {
+            client.lowestPendingNumber = Math.max(client.lowestPendingNumber, lowestPendingNumber);
+        }
+        while (client.getResultBytes() > 0 && client.getFirstResultNumber() < lowestPendingNumber) {
             discardFirstResult(client);
         }
         client.nextRequestNumber = Math.max(client.nextRequestNumber, client.lowestPendingNumber);

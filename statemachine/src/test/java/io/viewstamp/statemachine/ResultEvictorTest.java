@@ -72,6 +72,19 @@ class ResultEvictorTest {
         assertThat(group.backup.getStateBytes()).isLessThan(10_000);
     }
 
+    /** A client would repeat the request under the same number for ever after OUTCOME_UNKNOWN. */
+    @Test
+    void retryWithoutATimeoutLearnsOfTheEvictionAlsoFromARestoredMember() throws IOException {
+        timeoutMillis = 0;
+        deleteWithPreviousValue();
+        group.freeBytes = 0;
+        group.advanceTime(31_000);
+        group.restoreBackup();
+        group.changeView(true, 0);
+
+        assertThat(deleteWithPreviousValue().getFailure().getCode()).isEqualTo(FailureCode.CLIENT_EVICTED);
+    }
+
     @Test
     void resultStaysWhileMemorySuffices() {
         Response first = deleteWithPreviousValue();
@@ -90,7 +103,7 @@ class ResultEvictorTest {
         group.advanceTime(16_000);
 
         assertThat(group.backup.getStateBytes()).isLessThan(10_000);
-        assertThat(deleteWithPreviousValue().getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+        assertThat(deleteWithPreviousValue().getFailure().getCode()).isEqualTo(FailureCode.CLIENT_EVICTED);
         assertThat(group.call(Requests.writeNumbered(clientId, 2, 1, Requests.delete("key", "")))
                         .getWrite()
                         .getDeleteRange()
