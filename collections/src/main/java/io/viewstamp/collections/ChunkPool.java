@@ -34,6 +34,10 @@ public final class ChunkPool {
         }
     }
 
+    public static synchronized long getBytes() {
+        return (long) CHUNKS.size() * CHUNK_BYTES;
+    }
+
     /** Discards the chunks that were unused for a whole interval. Any thread may call it, at any rate. */
     public static synchronized void trimChunks(long nowNanos) {
         if (Math.abs(nowNanos - lastTrimNanos) >= TRIM_INTERVAL_NANOS) {

@@ -2,6 +2,7 @@ package io.viewstamp.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.HeapCorrection;
@@ -69,7 +70,8 @@ public final class Server implements AutoCloseable {
                         name,
                         options.limits(),
                         () -> DiskSpace.measureDirectory(options.dataDirectory()),
-                        HeapCorrection.createProbe(options.limits())),
+                        HeapCorrection.createProbe(options.limits()),
+                        ChunkPool::getBytes),
                 TimingLog.startIfEnabled(options.observer(), runtime.getReplicaLoops()));
     }
 

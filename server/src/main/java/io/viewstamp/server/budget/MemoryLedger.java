@@ -410,7 +410,8 @@ public final class MemoryLedger {
         resources.add(describeResource(DISK, disk.getUsedBytes(), getDiskLimitBytes()));
         resources.add(describeResource("history_bytes", plan.usage().historyBytes(), plan.getHistoryLimitBytes()));
         resources.add(describeResource("log_bytes", plan.usage().logBytes(), plan.getLogLimitBytes()));
-        resources.add(describeResource(HEAP, plan.usage().getTotalBytes(), plan.getThrottleBytes()));
+        resources.add(
+                describeResource(HEAP, plan.usage().getTotalBytes() + budget.getPoolBytes(), plan.getThrottleBytes()));
         for (ResourceBudget shared :
                 List.of(budget.getBuffers(), budget.getSendBuffers(), peerQueues, budget.getConnections())) {
             resources.add(describeResource(shared.getResource(), shared.getUsed(), shared.getLimit()));

@@ -17,6 +17,7 @@ public final class NodeBudget {
     private final ConnectionBudget connectionsByHost;
 
     private final Supplier<DiskSpace> diskProbe;
+    private final LongSupplier poolProbe;
     private final HeapCorrection correction;
     private volatile long historyLimitBytes;
 
@@ -27,11 +28,22 @@ public final class NodeBudget {
 
     /** Creates budgets whose disk is measured by {@code diskProbe}, which may block. */
     public NodeBudget(String nodeName, ResourceLimits limits, Supplier<DiskSpace> diskProbe) {
-        this(nodeName, limits, diskProbe, () -> HeapCorrection.NO_MEASUREMENT);
+        this(nodeName, limits, diskProbe, () -> HeapCorrection.NO_MEASUREMENT, () -> 0);
     }
 
-    /** Creates budgets that also compare their estimates with {@code heapProbe}; see {@link HeapCorrection#createProbe}. */
-    public NodeBudget(String nodeName, ResourceLimits limits, Supplier<DiskSpace> diskProbe, LongSupplier heapProbe) {
+    /**
+     * Creates budgets that also measure the process, which simulated nodes share.
+     *
+     * @param heapProbe see {@link HeapCorrection#createProbe}
+     * @param poolProbe returns the size of the pool of unused chunks
+     */
+    public NodeBudget(
+            String nodeName,
+            ResourceLimits limits,
+            Supplier<DiskSpace> diskProbe,
+            LongSupplier heapProbe,
+            LongSupplier poolProbe) {
+        this.poolProbe = poolProbe;
         this.diskProbe = diskProbe;
         MemoryPlan emptyPlan = new MemoryPlan(limits.heapBytes(), ReplicaUsage.NONE, Long.MAX_VALUE);
         correction = new HeapCorrection(heapProbe, emptyPlan.getThrottleBytes());
@@ -75,6 +87,11 @@ public final class NodeBudget {
 
     ResourceLimits getLimits() {
         return limits;
+    }
+
+    /** The pool shrinks as the accounted heap grows, so it causes no delay or refusal. */
+    long getPoolBytes() {
+        return poolProbe.getAsLong();
     }
 
     /** Returns the heap in use that neither {@code accountedBytes} nor the buffers explain. */

@@ -15,6 +15,8 @@ class MemoryLedgerTest {
     private static final long MEBIBYTE = 1 << 20;
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long POOL_BYTES = 5 * MEBIBYTE;
+
     private final AtomicLong liveHeapBytes = new AtomicLong(HeapCorrection.NO_MEASUREMENT);
     private final MemoryLedger ledger = new MemoryLedger(
             "n1",
@@ -22,7 +24,8 @@ class MemoryLedgerTest {
                     "n1",
                     ResourceLimits.deriveLimits(512 * MEBIBYTE, 512 * MEBIBYTE, 10_000),
                     () -> DiskSpace.UNLIMITED,
-                    () -> liveHeapBytes.getAndSet(HeapCorrection.NO_MEASUREMENT)));
+                    () -> liveHeapBytes.getAndSet(HeapCorrection.NO_MEASUREMENT),
+                    () -> POOL_BYTES));
 
     private CapacityReport reportUsage(long stateMebibytes, long logMebibytes, long transientMebibytes) {
         ledger.openAccount(1)
@@ -43,6 +46,16 @@ class MemoryLedgerTest {
                 new MemoryLedger("n1", new NodeBudget("n1", limits)).getReport().getLimitBytes();
 
         assertThat(100.0 * limitBytes / ((heapMebibytes - 24) * MEBIBYTE)).isCloseTo(expectedPercent, within(0.01));
+    }
+
+    @Test
+    void heapBytesIncludeThePoolOfUnusedChunks() {
+        reportUsage(100, 0, 0);
+
+        assertThat(ledger.describeResources())
+                .filteredOn(usage -> usage.getResource().equals(MemoryLedger.HEAP))
+                .map(usage -> usage.getUsed() - ledger.getReport().getUsedBytes())
+                .containsExactly(POOL_BYTES);
     }
 
     @Test
