@@ -10,24 +10,29 @@ the same.
 
 **Fix.** `ReleaseCall` reads the key, makes an HTTP/2 PING round trip to the client, and deletes the key only if the
 call is not cancelled and the key is unchanged. A cancellation precedes the PING's acknowledgement, so the acquisition
-that was read existed while the client still waited. Resign, LeaseRevoke (by the session's generation) and the deletion
-of a key that ends with a lease id, as in the Go client's mutex, take the same path. So does a flat transaction with such a deletion, which a
-second tester showed to be missing.
+that was read existed while the client still waited. Resign and the deletion of a key that ends with a lease id, as in the Go
+client's mutex, take the same path. So does a flat transaction with such a deletion, which a second tester showed to be missing.
+A LeaseRevoke spares only a later lease with the same id. That first fix missed acquisitions that
+[leave the key unchanged](bug-etcd-stuck-release.md).
 
-**Failed attempts and alternatives.** A call that the application abandons without a deadline or a cancellation remains a
-known issue. With the key `NAME/LEASE` no server can fix it: a paused node reads the same bytes at the same time whether the
-Unlock was sent before the second acquisition or after it, and in the second case it must delete the key.
-
-A prototype gave each acquisition the key `NAME/LEASE-REVISION`. It made the expected failure pass, and jetcd's checks passed. It
-is not adopted yet, because it changes the documented key, which `EtcdProtocolTest` asserts: a program that builds the key
-itself would unlock nothing, and a node of an earlier release would queue a repeated call behind its own first key. It also
-cannot cover the Go client's mutex, which chooses its key, or a repeated Lock that keeps its key. A compatible form needs a
-feature level, and the suffix only for a lease that has already lost a key.
-
-Also unprotected are a deletion for a chosen lease id of fewer than eight hexadecimal digits, and one in a nested transaction or
+Unprotected are a deletion for a lease id of fewer than eight hexadecimal digits, and one in a nested transaction or
 among more than 64 operations.
 
+**Why a call that is abandoned without a deadline or a cancellation is open.** Compare two runs, in both of which a client holds the
+lock, calls Lock again through node B, and has an Unlock on its connection to node A. In the first it sent the Unlock before that Lock, and the
+network or a pause of A delayed it. In the second it sent the Unlock afterwards. Every node receives the same bytes at the same times, and
+the client acknowledges the PING, because its gRPC call is open in both. The second run is ordinary use, in which the key must be deleted.
+So it is deleted in the first too. Only the request could differ, and its one field is the key.
+
+**Failed attempt.** A prototype gave each acquisition the key `NAME/LEASE-REVISION`. It made
+`releaseThatIsAbandonedWithoutCancellationKeepsTheNextAcquisition` pass, and jetcd's checks passed, but `EtcdProtocolTest` failed. It is not adopted:
+
+- The released manual documents the key as `NAME/LEASE`. A program that builds it would unlock nothing, and would keep the lock.
+  Adding the suffix only from a lease's second acquisition would break the same programs later.
+- A node of an earlier release, and the Go client's recipe, would queue a repeated call behind the first key of its own lease.
+- A repeated Lock must keep its key to keep its position and its token, and the Go client's mutex chooses its key itself. Both would stay unprotected.
+
 **Tests.** `EtcdFaultTest.releaseThatArrivesAfterItsCancellationKeepsTheNextAcquisition`.
-`releaseThatIsAbandonedWithoutCancellationKeepsTheNextAcquisition` is expected to fail.
+`releaseThatIsAbandonedWithoutCancellationKeepsTheNextAcquisition` and `abandonedReleaseKeepsTheAcquisitionOfARepeatedLock` are expected to fail.
 
 **Cost.** One read and one round trip to the client for each of these calls.

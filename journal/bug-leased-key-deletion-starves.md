@@ -14,5 +14,5 @@ A call whose PING is not acknowledged within 7 s fails without effect.
 **Tests.** `EtcdFaultTest.frequentWritesOfALockKeyHoldUpNoCall`, `deletionKeepsAnAcquisitionThatBeganDuringItsCall` and
 `unlockFailsWithoutEffectIfItsClientAcknowledgesNoPing`.
 
-**Cost.** A Proclaim and a repeated Campaign write the key in the same way. So if the key is written during a release, and the node then
-pauses after the second PING until the client has acquired the lock again, the release can still remove that acquisition, as in 0.2.0.
+**Cost.** Ignoring all further writes also ignored a new acquisition, which could give [a second holder](bug-etcd-stuck-release.md).
+A release now ignores only the writes that are no acquisitions.

@@ -46,7 +46,7 @@ final class KeyCalls {
         return isReadOnly(request.getSuccessList()) && isReadOnly(request.getFailureList());
     }
 
-    private static boolean isReadOnly(List<Etcd.RequestOp> branch) {
+    static boolean isReadOnly(List<Etcd.RequestOp> branch) {
         for (Etcd.RequestOp operation : branch) {
             if (operation.hasPut()
                     || operation.hasDeleteRange()

@@ -29,11 +29,6 @@ final class QueueCalls {
         return name.concat(SEPARATOR).concat(ByteString.copyFromUtf8(Long.toString(lease, 16)));
     }
 
-    static boolean isCandidate(KeyValue keyValue) {
-        return keyValue.getSessionId() != 0
-                && keyValue.getKey().endsWith(getCandidateKey(ByteString.EMPTY, keyValue.getSessionId()));
-    }
-
     static TxnOperation.Builder selectKey(ByteString key) {
         return TxnOperation.newBuilder()
                 .setRange(RangeRequest.newBuilder().setKey(key).setKeysOnly(true));

@@ -66,7 +66,8 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 PutRequest.newBuilder()
                         .setKey(QueueCalls.getCandidateKey(name, lease))
                         .setValue(value)
-                        .setSessionId(lease),
+                        .setSessionId(lease)
+                        .setReacquiresLock(true),
                 Compare.newBuilder().setModRevision(0));
     }
 

@@ -1,6 +1,7 @@
 package io.viewstamp.etcd;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -9,6 +10,7 @@ import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.DeleteRangeResponse;
 import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.LockRecipes;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
@@ -16,6 +18,7 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.TxnResponse;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,8 +28,9 @@ import java.util.function.Predicate;
 /**
  * A call that releases a lock. It can arrive after its client has given it up and has locked again under the same key, and
  * nothing in the request tells the two acquisitions apart. So this class reads the lock, confirms that the client still waits
- * for the call, and releases only the acquisition that it has read. If the key is written meanwhile, it confirms once more and
- * then ignores further writes, which could otherwise prevent the deletion forever.
+ * for the call, and submits a deletion that any later acquisition invalidates, however long it is delayed. Each acquisition
+ * writes the key; see {@link ReacquisitionCall}. After a conflict all steps are repeated. Other writes are then ignored, because
+ * they could prevent the deletion forever.
  */
 final class ReleaseCall {
     /** A random lease id has more digits. The bound keeps the deletion of keys such as jobs/12 from needing a read. */
@@ -37,8 +41,14 @@ final class ReleaseCall {
     /** Leaves room for the enclosing comparisons within the limit of a transaction. */
     private static final int MAX_GUARDED_OPERATION_COUNT = 64;
 
+    private static final Status CONFLICTS_TIMED_OUT = Status.UNAVAILABLE.withDescription(
+            "the call was not applied, because its lock was acquired again in each attempt within timeout_millis="
+                    + Keyspace.TIMEOUT.toMillis());
+
     private final Keyspace keyspace;
     private final EtcdCall<?> call;
+    private int conflictCount;
+    private long firstConflictNanos;
 
     ReleaseCall(Keyspace keyspace, EtcdCall<?> call) {
         this.keyspace = keyspace;
@@ -76,36 +86,71 @@ final class ReleaseCall {
                 : KeyCalls.deleteRange(keyspace, request);
     }
 
-    /** The election of etcd's Go client resigns with a transaction. */
+    /** The election of etcd's Go client and the lock of python-etcd3 are released with a transaction. */
     CompletableFuture<Etcd.TxnResponse> executeTxn(Etcd.TxnRequest request) {
         List<ByteString> keys = listDeletedCandidates(request);
         if (keys.isEmpty()) {
-            return KeyCalls.executeTxn(keyspace, request, keyspace::executeAfterGrantDelay);
+            return ReacquisitionCall.matchesRecipe(request)
+                    ? ReacquisitionCall.executeTxn(keyspace, request)
+                    : KeyCalls.executeTxn(keyspace, request, keyspace::executeAfterGrantDelay);
         }
-        TxnRequest.Builder guarded =
-                TxnRequest.newBuilder().addSuccess(TxnOperation.newBuilder().setTxn(NativeRequests.toTxn(request)));
+        TxnRequest txn = NativeRequests.toTxn(request).build();
         TxnRequest.Builder reads = TxnRequest.newBuilder();
         keys.forEach(key -> reads.addSuccess(QueueCalls.selectKey(key)));
+        if (conflictCount > 0 && KeyCalls.isReadOnly(request.getFailureList())) {
+            // Otherwise the acquisitions of others could hold up a call that would release nothing.
+            reads.addAllCompares(txn.getComparesList()).addAllFailure(txn.getFailureList());
+        }
         return keyspace.read(Request.newBuilder().setReadTxn(reads))
-                .thenCompose(response -> {
-                    for (int index = 0; index < keys.size(); index++) {
-                        RangeResponse range =
-                                response.getReadTxn().getResults(index).getRange();
-                        guarded.addComparesBuilder()
-                                .setKey(keys.get(index))
-                                .setModRevision(
-                                        range.getKeyValuesCount() == 0
-                                                ? 0
-                                                : range.getKeyValues(0).getModRevision());
-                    }
-                    return executeIfAwaited(Command.newBuilder().setTxn(guarded));
-                })
-                .thenApply(CommandResult::getTxn)
-                .thenCompose(result -> result.getSucceeded()
-                        ? CompletableFuture.completedFuture(EtcdResponses.toTxn(
-                                result.getResults(0).getTxn(), keyspace.createHeader(result.getRevision())))
-                        : call.confirmNotCancelled()
-                                .thenCompose(_ -> KeyCalls.executeTxn(keyspace, request, keyspace::execute)));
+                .thenApply(Response::getReadTxn)
+                .thenCompose(read -> read.getSucceeded()
+                        ? executeIfAwaited(guardTxn(txn, keys, read)).thenCompose(result -> {
+                            if (result.getTxn().getSucceeded()) {
+                                return createResponse(
+                                        result.getTxn().getResults(0).getTxn(), result.getRevision());
+                            }
+                            countConflict();
+                            return executeTxn(request);
+                        })
+                        : createResponse(read, read.getRevision()));
+    }
+
+    private Command.Builder guardTxn(TxnRequest txn, List<ByteString> keys, TxnResponse read) {
+        TxnRequest.Builder guarded =
+                TxnRequest.newBuilder().addSuccess(TxnOperation.newBuilder().setTxn(txn));
+        for (int index = 0; index < keys.size(); index++) {
+            RangeResponse range = read.getResults(index).getRange();
+            addGuard(
+                    guarded,
+                    range.getKeyValuesCount() == 0
+                            ? KeyValue.newBuilder().setKey(keys.get(index)).build()
+                            : range.getKeyValues(0));
+        }
+        return Command.newBuilder().setTxn(guarded);
+    }
+
+    /** Adds the comparison that fails if the key is acquired after {@code stored} was read. */
+    private void addGuard(TxnRequest.Builder txn, KeyValue stored) {
+        if (conflictCount == 0 || stored.getCreateRevision() == 0 || isLock(stored)) {
+            txn.addComparesBuilder()
+                    .setKey(stored.getKey())
+                    .setOperator(Compare.Operator.LESS)
+                    .setModRevision(stored.getModRevision() + 1)
+                    .setAcquisitionsOnly(conflictCount > 0);
+        }
+    }
+
+    private static boolean isLock(KeyValue stored) {
+        return LockRecipes.isLock(stored.getKey(), stored.getSessionId());
+    }
+
+    /** Throws if conflicts have lasted for {@link Keyspace#TIMEOUT}. */
+    private void countConflict() {
+        if (conflictCount++ == 0) {
+            firstConflictNanos = System.nanoTime();
+        } else if (System.nanoTime() - firstConflictNanos > Keyspace.TIMEOUT.toNanos()) {
+            throw CONFLICTS_TIMED_OUT.asRuntimeException();
+        }
     }
 
     /** Returns nothing for a nested or large transaction, which could not be enclosed in another. */
@@ -125,7 +170,8 @@ final class ReleaseCall {
     }
 
     private static boolean mayDeleteCandidate(Etcd.DeleteRangeRequest request) {
-        return request.getRangeEnd().isEmpty() && mayEndWithLease(request.getKey());
+        return request.getRangeEnd().isEmpty()
+                && (mayEndWithLease(request.getKey()) || request.getKey().startsWith(LockRecipes.PYTHON_PREFIX));
     }
 
     private static boolean mayEndWithLease(ByteString key) {
@@ -159,20 +205,21 @@ final class ReleaseCall {
                     if (range.getKeyValuesCount() == 0 || !isAddressed.test(range.getKeyValues(0))) {
                         return createResponse(DeleteRangeResponse.getDefaultInstance(), range.getRevision());
                     }
-                    KeyValue candidate = range.getKeyValues(0);
-                    return deleteIf(
-                            deletion, candidate, Compare.newBuilder().setModRevision(candidate.getModRevision()));
+                    return deleteIfUnchanged(deletion, range.getKeyValues(0));
                 });
     }
 
-    private CompletableFuture<Etcd.DeleteRangeResponse> deleteIf(
-            DeleteRangeRequest.Builder deletion, KeyValue candidate, Compare.Builder condition) {
-        Command.Builder command = Command.newBuilder()
-                .setTxn(TxnRequest.newBuilder()
-                        .addCompares(condition.setKey(candidate.getKey()))
-                        .addSuccess(TxnOperation.newBuilder().setDeleteRange(deletion))
-                        .addFailure(QueueCalls.selectKey(candidate.getKey())));
-        return (QueueCalls.isCandidate(candidate) ? executeIfAwaited(command) : keyspace.execute(command))
+    private CompletableFuture<Etcd.DeleteRangeResponse> deleteIfUnchanged(
+            DeleteRangeRequest.Builder deletion, KeyValue candidate) {
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder()
+                        .setKey(candidate.getKey())
+                        .setCreateRevision(candidate.getCreateRevision()))
+                .addSuccess(TxnOperation.newBuilder().setDeleteRange(deletion))
+                .addFailure(QueueCalls.selectKey(candidate.getKey()));
+        addGuard(txn, candidate);
+        Command.Builder command = Command.newBuilder().setTxn(txn);
+        return (isLock(candidate) ? executeIfAwaited(command) : keyspace.execute(command))
                 .thenApply(CommandResult::getTxn)
                 .thenCompose(result -> {
                     if (result.getSucceeded()) {
@@ -182,8 +229,8 @@ final class ReleaseCall {
                     long createRevision =
                             stored.isEmpty() ? 0 : stored.getFirst().getCreateRevision();
                     if (createRevision == candidate.getCreateRevision()) {
-                        return deleteIf(
-                                deletion, candidate, Compare.newBuilder().setCreateRevision(createRevision));
+                        countConflict();
+                        return deleteIfUnchanged(deletion, stored.getFirst());
                     }
                     // Another call has deleted the key. This one takes effect at the last revision without it.
                     return createResponse(
@@ -194,6 +241,10 @@ final class ReleaseCall {
 
     private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command) {
         return call.confirmNotCancelled().thenCompose(_ -> keyspace.execute(command));
+    }
+
+    private CompletableFuture<Etcd.TxnResponse> createResponse(TxnResponse response, long revision) {
+        return CompletableFuture.completedFuture(EtcdResponses.toTxn(response, keyspace.createHeader(revision)));
     }
 
     private CompletableFuture<Etcd.DeleteRangeResponse> createResponse(DeleteRangeResponse response, long revision) {

@@ -2,6 +2,7 @@ package io.viewstamp.statemachine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.viewstamp.protocol.LockRecipes;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -12,8 +13,6 @@ import java.util.stream.Stream;
  * /locks/NAME, as in python-etcd3. No replicated state depends on this index.
  */
 final class LockKeys {
-    private static final ByteString PYTHON_PREFIX = ByteString.copyFromUtf8("/locks/");
-
     /** Of the objects that Kubernetes stores with a lease: in protobuf, encrypted, or in JSON. */
     private static final List<ByteString> KUBERNETES_PREFIXES = Stream.of(
                     "k8s\0", "k8s:enc:", "{\"kind\":\"Event\"", "{\"kind\":\"Endpoints\"")
@@ -44,15 +43,10 @@ final class LockKeys {
      */
     static boolean isAcquisition(byte[] key, ByteString value, long sessionId, boolean isConditional) {
         return (isConditional && KUBERNETES_PREFIXES.stream().noneMatch(value::startsWith))
-                || matchesRecipe(UnsafeByteOperations.unsafeWrap(key), sessionId);
+                || LockRecipes.isLock(UnsafeByteOperations.unsafeWrap(key), sessionId);
     }
 
-    private static boolean isLock(byte[] record) {
-        return matchesRecipe(Records.getKey(record), Records.getSessionId(record));
-    }
-
-    private static boolean matchesRecipe(ByteString key, long sessionId) {
-        return key.startsWith(PYTHON_PREFIX)
-                || key.endsWith(ByteString.copyFromUtf8("/" + Long.toHexString(sessionId)));
+    static boolean isLock(byte[] record) {
+        return LockRecipes.isLock(Records.getKey(record), Records.getSessionId(record));
     }
 }

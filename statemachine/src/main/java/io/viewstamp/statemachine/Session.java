@@ -19,6 +19,9 @@ final class Session {
     /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
     long idleSinceMillis = NOT_IDLE;
 
+    /** Of the last put with reacquires_lock that has rewritten one of the session's keys, or 0. */
+    long reacquisitionRevision;
+
     boolean hasEnded;
 
     Session(long id, long generation, long ttlMillis) {

@@ -152,6 +152,8 @@ final class SessionTable {
         Session[] captured = orderedSessions.toArray(new Session[0]);
         long[] idleSinceMillis = new long[captured.length];
         Arrays.setAll(idleSinceMillis, index -> captured[index].idleSinceMillis);
+        long[] reacquisitionRevisions = new long[captured.length];
+        Arrays.setAll(reacquisitionRevisions, index -> captured[index].reacquisitionRevision);
         return header -> {
             header.setNextSessionId(capturedNextId)
                     .setMaxLockTtlMillis(capturedLockTtlMillis)
@@ -162,6 +164,7 @@ final class SessionTable {
                         .setId(captured[index].id)
                         .setGeneration(captured[index].generation)
                         .setTtlMillis(captured[index].ttlMillis)
+                        .setReacquisitionRevision(reacquisitionRevisions[index])
                         .setIdleSinceMillis(idleSinceMillis[index]));
             }
         };
@@ -175,6 +178,7 @@ final class SessionTable {
         for (SessionState state : header.getSessionsList()) {
             Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis());
             session.idleSinceMillis = state.getIdleSinceMillis();
+            session.reacquisitionRevision = state.getReacquisitionRevision();
             idleSessionCount += session.isIdle() ? 1 : 0;
             addSession(session);
         }

@@ -157,6 +157,9 @@ final class Transaction implements ResumableTask<TxnResponse> {
                 : PutResponse.getDefaultInstance();
         budget.chargeRecord(value.size() + (previous == null ? 0 : previous.length));
         state.keys.put(key, previous, value, sessionId);
+        if (request.getReacquiresLock() && previous != null && sessionId != 0 && state.hasFeatureLevel(3)) {
+            state.sessions.getSession(sessionId, 0).reacquisitionRevision = state.keys.getRevision() + 1;
+        }
         return response;
     }
 
@@ -183,11 +186,27 @@ final class Transaction implements ResumableTask<TxnResponse> {
         };
     }
 
-    private static boolean holdsFor(Compare compare, byte[] record) {
+    /** A session records only its last reacquisition, which may be that of another key. */
+    private long computeAcquisitionRevision(byte[] record) {
+        if (!LockKeys.isLock(record)) {
+            return 0;
+        }
+        Session session = state.sessions.findSession(Records.getSessionId(record), 0);
+        long reacquisitionRevision = session == null ? Long.MAX_VALUE : session.reacquisitionRevision;
+        return Math.max(
+                Records.getCreateRevision(record), Math.min(Records.getModRevision(record), reacquisitionRevision));
+    }
+
+    private boolean holdsFor(Compare compare, byte[] record) {
         int order = switch (compare.getTargetCase()) {
             case VERSION -> Long.compare(Records.getVersion(record), compare.getVersion());
             case CREATE_REVISION -> Long.compare(Records.getCreateRevision(record), compare.getCreateRevision());
-            case MOD_REVISION -> Long.compare(Records.getModRevision(record), compare.getModRevision());
+            case MOD_REVISION ->
+                Long.compare(
+                        compare.getAcquisitionsOnly() && state.hasFeatureLevel(3)
+                                ? computeAcquisitionRevision(record)
+                                : Records.getModRevision(record),
+                        compare.getModRevision());
             case SESSION_ID -> Long.compare(Records.getSessionId(record), compare.getSessionId());
             case VALUE ->
                 ByteString.unsignedLexicographicalComparator().compare(Records.getValue(record), compare.getValue());

@@ -24,8 +24,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +37,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What etcd's clients see of partitions, compactions and their own abandoned calls. */
 @Timeout(300)
@@ -40,6 +46,7 @@ class EtcdFaultTest {
     private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[1_000_000]);
     private static LocalCluster cluster;
     private static ViewstampClient nativeClient;
+    private static int namespaceCount;
 
     private String namespace;
     private Namespace keys;
@@ -70,7 +77,7 @@ class EtcdFaultTest {
 
     @BeforeEach
     void createNamespace(TestInfo test) {
-        namespace = test.getTestMethod().orElseThrow().getName().substring(0, 24);
+        namespace = test.getTestMethod().orElseThrow().getName().substring(0, 24) + "-" + namespaceCount++;
         cluster.createNamespace(namespace, 3);
         keys = nativeClient.getNamespace(namespace);
         backup = listBackups(namespace).getFirst();
@@ -400,6 +407,147 @@ class EtcdFaultTest {
             abandoned.join();
 
             assertThat(keys.get(key)).isPresent();
+        }
+    }
+
+    /**
+     * The relay acquires the lock between the read and the deletion of a release, as a client does whose deletion is delayed
+     * beyond its deadline. A node that asks again finds that the client has gone.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void pendingReleaseKeepsALaterAcquisition(int earlierWriteCount) {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        Etcd.LeaderKey leader = Etcd.LeaderKey.newBuilder()
+                .setKey(key)
+                .setCreateRevision(keys.get(key).orElseThrow().createRevision())
+                .build();
+        Etcd.DeleteRangeRequest deletion =
+                Etcd.DeleteRangeRequest.newBuilder().setKey(key).build();
+        List<Consumer<EtcdClient>> releases = List.of(
+                caller -> caller.call(EtcdMethods.DELETE_RANGE, deletion),
+                caller -> caller.call(
+                        EtcdMethods.UNLOCK,
+                        Etcd.UnlockRequest.newBuilder().setKey(key).build()),
+                caller -> caller.call(
+                        EtcdMethods.RESIGN,
+                        Etcd.ResignRequest.newBuilder().setLeader(leader).build()),
+                caller -> caller.call(
+                        EtcdMethods.TXN,
+                        Etcd.TxnRequest.newBuilder()
+                                .addSuccess(Etcd.RequestOp.newBuilder().setDeleteRange(deletion))
+                                .build()));
+        Runnable acquireWithTxn = () -> client.call(EtcdMethods.TXN, createAcquisition(key, lock.getLease()));
+        Runnable acquireWithLock = () -> client.call(EtcdMethods.LOCK, lock);
+        Runnable writeKey = () -> client.call(
+                EtcdMethods.PUT,
+                Etcd.PutRequest.newBuilder()
+                        .setKey(key)
+                        .setLease(lock.getLease())
+                        .build());
+        // After the first conflict only an acquisition causes another.
+        List<Runnable> earlierWrites = List.of(writeKey, acquireWithLock).subList(0, earlierWriteCount);
+
+        for (Consumer<EtcdClient> release : releases) {
+            for (Runnable acquire : List.of(acquireWithTxn, acquireWithLock)) {
+                runAbandonedRelease(
+                        release,
+                        Stream.concat(earlierWrites.stream(), Stream.of(acquire))
+                                .toList());
+                assertThat(keys.get(key).map(entry -> entry.createRevision())).contains(leader.getCreateRevision());
+            }
+        }
+    }
+
+    /** Runs one of {@code actions} before each PING of {@code release}, and closes its connection at the next. */
+    private void runAbandonedRelease(Consumer<EtcdClient> release, List<Runnable> actions) {
+        Queue<Runnable> remainingActions = new ConcurrentLinkedQueue<>(actions);
+        CompletableFuture<Boolean> lastPing = new CompletableFuture<>();
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    Runnable action = remainingActions.poll();
+                    if (action == null) {
+                        lastPing.complete(true);
+                        return false;
+                    }
+                    action.run();
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            CompletableFuture.anyOf(lastPing, CompletableFuture.runAsync(() -> release.accept(distant)))
+                    .join();
+        }
+        assertThat(lastPing).as("a PING after the last action").isDone();
+    }
+
+    /** Returns the transaction of the Go client's recipes, and of python-etcd3's lock. */
+    private static Etcd.TxnRequest createAcquisition(ByteString key, long lease) {
+        return Etcd.TxnRequest.newBuilder()
+                .addCompare(Etcd.Compare.newBuilder()
+                        .setKey(key)
+                        .setTarget(Etcd.Compare.Target.CREATE)
+                        .setCreateRevision(0))
+                .addSuccess(Etcd.RequestOp.newBuilder()
+                        .setPut(Etcd.PutRequest.newBuilder()
+                                .setKey(key)
+                                .setValue(copyFromUtf8("holder"))
+                                .setLease(lease)))
+                .addFailure(Etcd.RequestOp.newBuilder()
+                        .setRange(Etcd.RangeRequest.newBuilder().setKey(key)))
+                .build();
+    }
+
+    @Test
+    void repeatedAcquisitionKeepsItsKeyAndItsResponses() {
+        long lease = client.grantLease(600);
+        Etcd.TxnRequest acquisition = createAcquisition(copyFromUtf8("lock/" + Long.toHexString(lease)), lease);
+        long revision = client.call(EtcdMethods.TXN, acquisition).getHeader().getRevision();
+
+        Etcd.TxnResponse response = client.call(EtcdMethods.TXN, acquisition);
+
+        assertThat(response.getSucceeded()).isFalse();
+        assertThat(response.getResponsesList())
+                .map(result -> result.getRange().getKvs(0))
+                .map(stored -> List.of(stored.getCreateRevision(), stored.getLease(), stored.getValue()))
+                .containsExactly(List.of(revision, lease, copyFromUtf8("holder")));
+    }
+
+    @Test
+    void pythonLockOutlastsThePendingReleaseOfAnEarlierAcquisition() {
+        ByteString key = copyFromUtf8("/locks/name");
+        Etcd.TxnRequest release = Etcd.TxnRequest.newBuilder()
+                .addCompare(Etcd.Compare.newBuilder()
+                        .setKey(key)
+                        .setTarget(Etcd.Compare.Target.VALUE)
+                        .setValue(copyFromUtf8("holder")))
+                .addSuccess(Etcd.RequestOp.newBuilder()
+                        .setDeleteRange(Etcd.DeleteRangeRequest.newBuilder().setKey(key)))
+                .build();
+        Runnable acquire = () -> {
+            keys.delete(key);
+            client.call(EtcdMethods.TXN, createAcquisition(key, client.grantLease(600)));
+        };
+        acquire.run();
+
+        runAbandonedRelease(caller -> caller.call(EtcdMethods.TXN, release), List.of(acquire, acquire));
+
+        // The attempt of a waiter is no acquisition, and must wake no other waiter.
+        client.call(EtcdMethods.TXN, createAcquisition(key, client.grantLease(600)));
+        assertThat(keys.get(key).map(entry -> entry.version())).contains(1L);
+
+        // The release of a former holder ends although each of its PINGs would see another holder.
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    keys.delete(key);
+                    client.call(
+                            EtcdMethods.PUT,
+                            Etcd.PutRequest.newBuilder()
+                                    .setKey(key)
+                                    .setLease(client.grantLease(600))
+                                    .build());
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            assertThat(distant.call(EtcdMethods.TXN, release).getSucceeded()).isFalse();
         }
     }
 
