@@ -58,8 +58,6 @@ came back when a test showed that the many callers of one group could get every 
 
 ## Detection
 
-The minimum of 50 ms below was later [raised to the failure timeout](bug-short-pauses-change-views.md).
-
 The failure detector polls, every 25 ms, whether a primary's node has sent replication traffic. When the traffic stops, or a
 backup waits for a response, it probes the node's control loop.
 

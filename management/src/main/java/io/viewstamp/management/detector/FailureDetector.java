@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * ones. Each heartbeat promises when the next one follows, and the receiver's deadline derives from that promise, so
  * the two sides need not agree on who is primary.
  *
- * <p>A primary's node whose traffic stops also gets a {@link TrafficProbe}.
+ * <p>Heartbeats decide for idle groups. A primary's node whose traffic stops gets a {@link TrafficProbe}.
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -298,10 +298,7 @@ public final class FailureDetector {
                 .toArray();
         long limitNanos = reportsNanos.length == 0 ? Long.MAX_VALUE : reportsNanos[3 * reportsNanos.length / 4];
 
-        // Earlier delays do not predict a single pause. See journal/bug-short-pauses-change-views.md.
-        return Math.max(
-                TICKS_PER_FAILURE_TIMEOUT * tickNanos,
-                STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos));
+        return STALL_TO_DELAY_RATIO * Math.min(computeTypicalDelay(suspect, nowNanos), limitNanos);
     }
 
     /** Returns the recent peak delay of this node, or that of its median peer if it is larger. */

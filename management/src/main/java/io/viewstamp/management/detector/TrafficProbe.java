@@ -4,7 +4,7 @@ import io.viewstamp.management.Traffic;
 import io.viewstamp.timing.BaseRoundTrip;
 
 /**
- * Checks one peer when its replicas stop sending, which finds a starved peer whose heartbeats still arrive in time.
+ * Checks one peer when its replicas stop sending, which finds a silent failure long before its heartbeats time out.
  *
  * <p>Successive stalls add up, minus the time between them. A peer that is stalled most of the time therefore reaches
  * the deadline, even if each single stall would be tolerated.
