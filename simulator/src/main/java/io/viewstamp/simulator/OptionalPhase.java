@@ -8,6 +8,7 @@ public enum OptionalPhase {
     OBSOLETE_DECLARATION(5),
     SLOW_DEVICES(5),
     BUFFER_SHORTAGES(3),
+    SLOW_LOG_TRANSFER(2),
     EXCESS_LOSS(20);
 
     final int seedPercent;

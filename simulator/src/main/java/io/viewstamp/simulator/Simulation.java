@@ -35,6 +35,7 @@ public final class Simulation {
     private static final long MAX_RETRANSMISSION_NANOS = 7 * Scheduler.SECOND;
 
     private static final long MAX_POSTPONEMENT_NANOS = 60 * Scheduler.SECOND;
+    private static final long SLOW_LOG_BYTES = 4 << 20;
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -145,6 +146,9 @@ public final class Simulation {
         if (drawPhase(OptionalPhase.BUFFER_SHORTAGES)) {
             checkStreamsAfterBufferShortages();
         }
+        if (drawPhase(OptionalPhase.SLOW_LOG_TRANSFER)) {
+            checkViewChangeWithSlowLogTransfer();
+        }
         checkProgressUnderLastingFaults();
         if (drawPhase(OptionalPhase.EXCESS_LOSS)) {
             checkRefusalAfterExcessLoss();
@@ -223,6 +227,24 @@ public final class Simulation {
         devices.restore();
         workload.resetProgress();
         awaitProgress("end of the slow devices", workload::listMissingRecovery);
+    }
+
+    /** A view change ends although one reply with entries takes longer than the timeouts of a view. */
+    private void checkViewChangeWithSlowLogTransfer() {
+        scheduler.incrementCounter("check.slow_log_transfer");
+        SlowDevices devices = new SlowDevices(cluster, random.split());
+        devices.restartWithLongLogs(4 * SLOW_LOG_BYTES);
+        workload.resetProgress();
+        awaitProgress("restart with long logs", workload::listMissingRecovery);
+
+        String namespace = Randomness.drawElement(random, workload.getNamespaces());
+        ProbeClient writer = new ProbeClient(cluster, "writer", namespace, random.split());
+        Supplier<List<String>> listMissing =
+                devices.failOverToLaggingBackups(workload.getGroupId(namespace), () -> writer.writeLog(SLOW_LOG_BYTES));
+        awaitProgress("slow log transfer", listMissing, SLOW_PROGRESS_TIMEOUT_NANOS);
+        devices.restore();
+        workload.resetProgress();
+        awaitProgress("end of the slow log transfer", workload::listMissingRecovery);
     }
 
     /** Checks after each shortage, because the next one could resume a stream that has missed its notification. */

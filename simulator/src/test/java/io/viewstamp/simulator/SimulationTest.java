@@ -57,6 +57,7 @@ class SimulationTest {
         "OBSOLETE_DECLARATION, check.obsolete_declaration.members_3, 20",
         "SLOW_DEVICES, check.slow_devices, 10",
         "BUFFER_SHORTAGES, check.bulk_watch_event, 10",
+        "SLOW_LOG_TRANSFER, check.slow_log_transfer, 4",
         "EXCESS_LOSS, check.refusal_after_excess_loss, 4"
     })
     void passesEachOptionalPhase(String phase, String counter, String runCount) throws IOException {

@@ -32,9 +32,9 @@ final class Machine {
     private final Cluster cluster;
     private final Scheduler scheduler;
     private final NodeIdentity identity;
-    private final NodeOptions options;
-    private final SplittableRandom random;
+        private final SplittableRandom random;
     private final SimulatedDisk disk;
+    private NodeOptions options;
     private @Nullable Instance instance;
     private Runnable afterNextStart = () -> {};
     private long syncNanos;
@@ -130,6 +130,24 @@ final class Machine {
                 stop(false, 0);
             }
         });
+    }
+
+    /** Restarts the node with the production limits of transfers, and with no checkpoint below {@code logBytes}. */
+    void restartWithLongLogs(long logBytes) {
+        options = new NodeOptions(
+                options.namespace(),
+                logBytes,
+                options.maxConcurrentCheckpoints(),
+                NodeOptions.DEFAULT.bulkBytesPerSecond(),
+                NodeOptions.DEFAULT.maxPeerQueueBytes(),
+                options.maxOpenRequests(),
+                options.maxParkMillis(),
+                options.historyBudgetBytes(),
+                options.spreadConnectionCount(),
+                options.featureLevel());
+        if (isRunning()) {
+            stop(false, 0);
+        }
     }
 
     /** Leaves {@code freeBytes} of each budget for buffers, until the returned action runs or the process ends. */

@@ -69,15 +69,61 @@ public final class SlowDevices {
         restoreActions.add(() -> machine.setSyncNanos(0));
     }
 
-    /** Kills a primary or reboots nodes, and returns the supplier of the progress that is still missing. */
-    public Supplier<List<String>> disturbGroups(List<Long> groupIds) {
-        List<Machine> machines =
-                cluster.getMachines().stream().filter(Machine::isRunning).toList();
-        List<String> primaries = monitor.listServingNodes(drawElement(random, groupIds));
-        Machine target = machines.stream()
+    private void slowDownLinksTo(String target, long bytesPerSecond) {
+        scheduler.printTrace("FAULT connections to " + target + " pass " + bytesPerSecond + " bytes/s");
+        for (String source : cluster.getNodeNames()) {
+            restoreActions.add(cluster.getNetwork().limitConnectionRate(source, target, bytesPerSecond));
+        }
+    }
+
+    /** With the usual options, checkpoints keep all logs too short for a slow transfer. */
+    public void restartWithLongLogs(long logBytes) {
+        cluster.getMachines().forEach(machine -> machine.restartWithLongLogs(logBytes));
+        scheduler.runFor(Scheduler.SECOND);
+    }
+
+    /**
+     * Stops f backups during {@code writeLog}. They return behind slow links as the primary dies, so that every quorum
+     * needs one of them. Returns the supplier of the progress that is still missing.
+     */
+    public Supplier<List<String>> failOverToLaggingBackups(long groupId, Runnable writeLog) {
+        List<String> members = monitor.getLatestConfiguration(groupId).members();
+        List<Machine> laggingBackups = cluster.getMachines().stream()
+                .filter(machine -> machine.isRunning() && members.contains(machine.getName()))
+                .filter(machine -> !monitor.listServingNodes(groupId).contains(machine.getName()))
+                .limit(members.size() / 2)
+                .toList();
+        laggingBackups.forEach(machine -> machine.kill(false));
+        writeLog.run();
+
+        Machine primary = findPrimary(groupId);
+        primary.kill(false);
+        restoreActions.add(primary::start);
+        for (Machine machine : laggingBackups) {
+            slowDownLinksTo(machine.getName(), random.nextLong(125_000, 500_000));
+            machine.start();
+        }
+        return () -> listMissingFailover(groupId, primary.getName());
+    }
+
+    private List<Machine> listRunningMachines() {
+        return cluster.getMachines().stream().filter(Machine::isRunning).toList();
+    }
+
+    /** Returns any running machine if the group has no primary. */
+    private Machine findPrimary(long groupId) {
+        List<Machine> machines = listRunningMachines();
+        List<String> primaries = monitor.listServingNodes(groupId);
+        return machines.stream()
                 .filter(machine -> primaries.contains(machine.getName()))
                 .findFirst()
                 .orElse(machines.getFirst());
+    }
+
+    /** Kills a primary or reboots nodes, and returns the supplier of the progress that is still missing. */
+    public Supplier<List<String>> disturbGroups(List<Long> groupIds) {
+        List<Machine> machines = listRunningMachines();
+        Machine target = findPrimary(drawElement(random, groupIds));
         LongFunction<List<String>> listMissing;
         if (random.nextBoolean()) {
             target.kill(false);

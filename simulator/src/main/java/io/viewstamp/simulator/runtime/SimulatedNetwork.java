@@ -36,6 +36,13 @@ public final class SimulatedNetwork {
         private long unblockNanos;
         private long slowUntilNanos;
         private long extraLatencyNanos;
+        private long nanosPerByte;
+
+        long getTransmissionNanos(List<byte[]> frames) {
+            return nanosPerByte == 0
+                    ? 0
+                    : nanosPerByte * frames.stream().mapToLong(frame -> frame.length).sum();
+        }
 
         long getBlockedNanos() {
             return Math.max(0, unblockNanos - scheduler.getNowNanos());
@@ -72,6 +79,13 @@ public final class SimulatedNetwork {
         Link link = getLink(source, target);
         link.extraLatencyNanos = extraLatencyNanos;
         link.slowUntilNanos = scheduler.getNowNanos() + durationNanos;
+    }
+
+    /** Limits each connection from {@code source} to {@code target}, without loss, until the returned action runs. */
+    public Runnable limitConnectionRate(String source, String target, long bytesPerSecond) {
+        Link link = getLink(source, target);
+        link.nanosPerByte = Scheduler.SECOND / bytesPerSecond;
+        return () -> link.nanosPerByte = 0;
     }
 
     /** Limits the packets that {@code host} sends and receives together. TCP retransmits those that its queue drops. */

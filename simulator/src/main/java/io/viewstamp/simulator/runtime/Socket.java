@@ -17,6 +17,9 @@ final class Socket implements Connection {
     private static final int OVERSIZED_PREFIX_BYTES = 32;
     private static final int READ_BYTES = 64 * 1024;
 
+    /** How often a connection with a limited rate delivers a part of a large frame. */
+    private static final long PART_NANOS = 100 * Scheduler.MILLISECOND;
+
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
     private final Scheduler scheduler;
@@ -36,6 +39,7 @@ final class Socket implements Connection {
     private int maxFrameBytes = INITIAL_MAX_FRAME_BYTES;
     private long unconsumedBytes;
     private long stallEndNanos;
+    private long transmissionEndNanos;
     private boolean writable = true;
     private boolean reading = true;
     private boolean moving;
@@ -188,8 +192,14 @@ final class Socket implements Connection {
     }
 
     private void addSegment(long queueDelayNanos, List<byte[]> frames, boolean last) {
-        long latencyNanos = queueDelayNanos + link.drawLatencyNanos();
-        inFlight.add(new Segment(scheduler.getNowNanos() + latencyNanos, frames, last));
+        long nowNanos = scheduler.getNowNanos();
+        long startNanos = Math.max(transmissionEndNanos, nowNanos);
+        transmissionEndNanos = startNanos + link.getTransmissionNanos(frames);
+        for (long partNanos = startNanos + PART_NANOS; partNanos < transmissionEndNanos; partNanos += PART_NANOS) {
+            scheduler.schedule(partNanos - nowNanos, getPeer()::receivePartialFrame);
+        }
+        long latencyNanos = transmissionEndNanos - nowNanos + queueDelayNanos + link.drawLatencyNanos();
+        inFlight.add(new Segment(nowNanos + latencyNanos, frames, last));
         if (inFlight.size() == 1) {
             scheduler.schedule(latencyNanos, this::deliverSegments);
         }
@@ -206,6 +216,14 @@ final class Socket implements Connection {
             }
             getPeer().receive(inFlight.remove());
         }
+    }
+
+    private void receivePartialFrame() {
+        loop.execute(() -> {
+            if (handler != null && reading && !closed && !moving && !endReceived) {
+                handler.onPartialFrame();
+            }
+        });
     }
 
     private void receive(Segment segment) {

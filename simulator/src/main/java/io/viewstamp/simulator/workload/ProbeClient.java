@@ -66,6 +66,15 @@ public final class ProbeClient {
         return sessionId;
     }
 
+    /** Adds about {@code logBytes} to the log by overwriting one key, and ends the process. */
+    public void writeLog(long logBytes) {
+        String value = "v".repeat(60_000);
+        for (long writtenBytes = 0; writtenBytes < logBytes; writtenBytes += value.length()) {
+            awaitSuccess(() -> namespace.putAsync(KEY, value));
+        }
+        process.process.terminate(true);
+    }
+
     public boolean hasSession(long sessionId) {
         return awaitSuccess(namespace::listSessionsAsync).stream().anyMatch(session -> session.id() == sessionId);
     }
