@@ -25,6 +25,11 @@ recovered, so they proposed no group recovery, but it never answered their ordin
 | The log of the view. One reboot of another member then stopped a group of three. | It answers a recovery during its view change, unless it is that view's primary. | The log comes from a normal primary alone. Any other answer only shows a promised view, and that the new incarnation is stored. |
 | The start of the epoch | After 5 s it reports that it waits, so a group recovery begins if no quorum remains. | A group recovery is safe at any time, and already included such members. |
 
+While a second member is down, no majority can store a write. `status` then showed a view change without end, or no problem. It now names the member
+and its remedy.
+
+On three real nodes, 180 MB of values and a heap of 128 MB, no write succeeded for 70 s after the primary's reboot. With the fix one did after 5 s.
+
 **Tests.** `LaggingMemberTest` and `UndersizedMemberTest`, which failed before. Without the exception for the primary, the first loses a committed entry.
 
 **Cost.** During an upgrade, a member of 0.2.0 leaves a group recovery to such a waiting member if that comes first, which never proposes.

@@ -21,7 +21,12 @@ A sync of 2 s or more still marks its node as failed, so a majority of such disk
 On real processes, 6 namespaces on slow disks served after 10 s, and 14 namespaces behind a link of 40 Mbit/s after 42 s, of which the data needs 36 s.
 
 With the three parts of the fix removed, `simulate --phase SLOW_DEVICES` failed 10 of the seeds 1-39: a group recovery never ended in 6, 12, 16, 19, 27, 32-34 and 36,
-and a view change in 38. Only the scripted test is known to find the case of the slow link.
+and a view change in 38.
+
+That phase cannot find the case of the slow link, because checkpoints keep its logs below 32 KiB. `SLOW_LOG_TRANSFER` lets backups miss 4 MiB of log. Without the
+probe as a response and the longer wait for a backup, it failed 7 of the seeds 1-30 (3, 4, 8, 17, 22, 28 and 30). With them it passed the seeds 1-200.
+Its first two forms failed with the fix too. Simulated sockets reported no partial frame, so the peer connection was replaced as unacknowledged, and the
+packet queue let one large frame starve all heartbeats. The phase now limits each connection without loss; a lossy link that a transfer saturates is not covered.
 
 My first simulated slow disk delayed only the start of a batch, and found nothing: a real write waits for the running sync and then for its own.
 Lifting a packet limit let simulated frames overtake queued ones, which showed as a watch out of order in seed 47001142. That was the model's fault.

@@ -77,6 +77,7 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
             long groupId,
             ReplicaReport report,
             boolean loading,
+            boolean lacksCapacity,
             NamespaceInfo info,
             long copyBytes,
             long requestCount) {}

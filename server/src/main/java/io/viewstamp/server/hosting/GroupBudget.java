@@ -73,6 +73,11 @@ final class GroupBudget {
         return downloads;
     }
 
+    /** Returns true while the replica keeps refusing entries or a checkpoint that do not fit. */
+    boolean isStuck() {
+        return entryFilter.isStuck(group.getNanoTime()) || downloads.isStuck(group.getNanoTime());
+    }
+
     void close() {
         ledger.closeAccount(groupId);
     }
@@ -118,7 +123,7 @@ final class GroupBudget {
                 + entryFilter.getUnexecutedBytes();
 
         // No compaction reaches a stuck replica, and its history must not keep the window of the other groups closed.
-        boolean isStuck = entryFilter.isStuck(group.getNanoTime()) || downloads.isStuck(group.getNanoTime());
+        boolean isStuck = isStuck();
         ReplicaUsage usage = new ReplicaUsage(
                 stateBytes + streamBytes + (isStuck ? historyBytes : 0),
                 isStuck ? 0 : historyBytes,

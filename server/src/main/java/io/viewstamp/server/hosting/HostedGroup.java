@@ -433,7 +433,14 @@ final class HostedGroup implements ReplicaHost {
         long copyBytes = Math.max(budget.getUsage().getSnapshotBytes(), checkpoints.getMeasuredBytes());
         return report == null
                 ? null
-                : new HostedReplica(groupId, report, state.isLoading(), info[0], copyBytes, requests.getRequestCount());
+                : new HostedReplica(
+                        groupId,
+                        report,
+                        state.isLoading(),
+                        budget.isStuck(),
+                        info[0],
+                        copyBytes,
+                        requests.getRequestCount());
     }
 
     boolean isServing() {

@@ -32,7 +32,7 @@ final class Machine {
     private final Cluster cluster;
     private final Scheduler scheduler;
     private final NodeIdentity identity;
-        private final SplittableRandom random;
+    private final SplittableRandom random;
     private final SimulatedDisk disk;
     private NodeOptions options;
     private @Nullable Instance instance;

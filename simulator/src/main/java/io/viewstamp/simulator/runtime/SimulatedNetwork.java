@@ -41,7 +41,8 @@ public final class SimulatedNetwork {
         long getTransmissionNanos(List<byte[]> frames) {
             return nanosPerByte == 0
                     ? 0
-                    : nanosPerByte * frames.stream().mapToLong(frame -> frame.length).sum();
+                    : nanosPerByte
+                            * frames.stream().mapToLong(frame -> frame.length).sum();
         }
 
         long getBlockedNanos() {

@@ -3,6 +3,7 @@ package io.viewstamp.simulator.failures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.server.budget.ResourceLimits;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,5 +42,25 @@ class UndersizedMemberTest extends ScriptedFailureTest {
             client.put("key0", node);
             assertThat(client.getValue("key799")).isEqualTo(VALUE);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statusNamesTheMemberOnceTheQuorumNeedsIt(boolean isPrimaryKilled) {
+        assertThat(getWaitingFor()).isEmpty();
+
+        cluster.getNode(isPrimaryKilled ? primary : backups.getLast()).kill();
+        cluster.waitUntil(
+                "the status names the member",
+                () -> getWaitingFor().startsWith("memory or disk space on " + undersized));
+        assertThat(getWaitingFor()).contains("-Xmx");
+
+        cluster.restartWithLimits(new ResourceLimits(1 << 30, 1 << 24, 1 << 24, 1000), List.of(undersized));
+        client.put("key0", "value");
+        assertThat(getWaitingFor()).isEmpty();
+    }
+
+    private String getWaitingFor() {
+        return cluster.getStatus(undersized, ScriptedClient.NAMESPACE).getWaitingFor();
     }
 }

@@ -149,6 +149,7 @@ public final class ClusterSurvey {
                 .addAllDeclaredLost(report.declaredLost())
                 .addAllCaughtUpBackups(report.caughtUpBackups())
                 .setLoading(replica.loading())
+                .setLacksCapacity(replica.lacksCapacity())
                 .setCopyBytes(replica.copyBytes())
                 .setInfo(replica.info())
                 .build();

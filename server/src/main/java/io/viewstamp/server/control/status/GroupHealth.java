@@ -57,6 +57,7 @@ public final class GroupHealth {
         } else {
             explainBlockedRepair(status);
         }
+        explainMissingCapacity(status);
         return status.build();
     }
 
@@ -156,6 +157,22 @@ public final class GroupHealth {
                     outdatedNodes.isEmpty()
                             ? Capacities.describeShortage(candidates, replicaBytes)
                             : OutdatedNodes.describeUpgrade(outdatedNodes, status.getFeatureLevel()));
+        }
+    }
+
+    /** No entry commits if every quorum includes a member that cannot store it. A primary may still serve reads. */
+    private void explainMissingCapacity(NamespaceStatus.Builder status) {
+        List<String> full = members.stream()
+                .filter(node -> replicas.containsKey(node) && replicas.get(node).getLacksCapacity())
+                .toList();
+        long absentCount =
+                members.stream().filter(node -> !survey.hasReplied(node)).count();
+        if (!full.isEmpty()
+                && full.size() + absentCount > members.size() / 2
+                && status.getRemedy().isEmpty()) {
+            status.setWaitingFor("memory or disk space on " + String.join(", ", full)
+                    + ": no majority can store writes; raise -Xmx or free the disk there"
+                    + (absentCount > 0 ? ", or start the absent members" : ""));
         }
     }
 

@@ -69,7 +69,7 @@ class GroupSuspensionsTest {
                 List.of(),
                 List.of());
         suspensions.onReplicaChanged(
-                new HostedReplica(GROUP_ID, report, false, NamespaceInfo.getDefaultInstance(), 0, 0));
+                new HostedReplica(GROUP_ID, report, false, false, NamespaceInfo.getDefaultInstance(), 0, 0));
     }
 
     @Test
