@@ -20,6 +20,10 @@ backup did not know.
 - A second hold refuses only locks. So elections, leases, plain ephemeral keys and Kubernetes wait 60 s as before after such a restore, and
   never more than 5 minutes.
 
+**The wait at level 1 ran only on an upgraded primary of the catalog.** A rerun on real processes gave a second holder after 7 s, as did a run
+with that primary moved to the node of 0.1.0. The client now waits before a restore if a node has level 1 and any member of the catalog is not
+upgraded (`BackupTest.restoreWaitsForLocksIfTheCatalogMayNot`). A forced recovery under such a primary still runs only the released code.
+
 **Still open.** Three cases cannot be told from ones that must not wait:
 
 | Case | It is identical to |

@@ -15,17 +15,21 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class BackupTest {
@@ -37,6 +41,7 @@ class BackupTest {
     private static final KeyValue SMALL = ScriptedTest.createKeyValue("c", 5);
 
     private final List<AdminRequest> adminRequests = new CopyOnWriteArrayList<>();
+    private volatile ClusterStatus status = ClusterStatus.newBuilder().setClusterId(7).build();
     private LoopbackNode node;
     private ViewstampClient client;
     private Path file;
@@ -66,7 +71,7 @@ class BackupTest {
         if (request.getAdmin().hasStatus()) {
             return Response.newBuilder()
                     .setAdmin(AdminResponse.newBuilder()
-                            .setStatus(ClusterStatus.newBuilder().setClusterId(7)));
+                            .setStatus(status));
         }
         if (request.hasAdmin()) {
             adminRequests.add(request.getAdmin());
@@ -101,6 +106,32 @@ class BackupTest {
                                 .setNamespace("source")
                                 .setSuccessorDelayMillis(90_000))
                         .build());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3, true", "2, 1, true", "3, 1, false", "2, 2, false"})
+    void restoreWaitsForLocksIfTheCatalogMayNot(int catalogLevel, int otherLevel, boolean expectsWait)
+            throws InterruptedException {
+        ClusterStatus.Builder mixed = ClusterStatus.newBuilder();
+        mixed.addNodesBuilder().setName("n1").setFeatureLevel(catalogLevel);
+        mixed.addNodesBuilder().setName("n2").setFeatureLevel(otherLevel);
+        mixed.getCatalogBuilder().addMembersBuilder().setNode("n1");
+        status = mixed.build();
+        FutureTask<BackupProgress> restore = new FutureTask<>(this::restoreBackup);
+        Thread thread = new Thread(restore);
+
+        thread.start();
+        while (thread.isAlive()
+                && Arrays.stream(thread.getStackTrace()).noneMatch(frame -> frame.getMethodName().equals("sleep"))) {
+            thread.join(10);
+        }
+        thread.interrupt();
+        thread.join();
+
+        assertThat(adminRequests).hasSize(expectsWait ? 0 : 4);
+        if (expectsWait) {
+            assertThatThrownBy(restore::get).hasCauseInstanceOf(InterruptedIOException.class);
+        }
     }
 
     @Test

@@ -14,24 +14,35 @@ import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.protocol.StatusRequest;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends administrative requests, and composes backup and restore from them. Immutable. */
 final class DefaultAdmin implements Admin {
+    private static final Logger LOG = LoggerFactory.getLogger(DefaultAdmin.class);
+
     private static final int BACKUP_PAGE_KEY_COUNT = 2000;
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -105,11 +116,8 @@ final class DefaultAdmin implements Admin {
 
     private BackupSource describeSource(Namespace namespace) {
         long successorDelayMillis = namespace.getInfo().getSuccessorDelayMillis();
-        StatusRequest.Builder status = StatusRequest.newBuilder().setLocalOnly(true);
         return BackupSource.newBuilder()
-                .setClusterId(call(AdminRequest.newBuilder().setStatus(status))
-                        .getStatus()
-                        .getClusterId())
+                .setClusterId(getLocalStatus().getClusterId())
                 .setNamespace(namespace.getName())
                 .setSuccessorDelayMillis(successorDelayMillis)
                 .build();
@@ -123,7 +131,9 @@ final class DefaultAdmin implements Admin {
     @Override
     public BackupProgress restoreNamespace(String name, int replicaCount, Path file, Consumer<BackupProgress> progress)
             throws IOException {
-        BackupProgress total = verifyBackup(file);
+        BackupFile.Summary verified = BackupFile.readBlocks(file, (block, blockProgress) -> {});
+        BackupProgress total = verified.total();
+        boolean hasAwaitedLocks = awaitLocksIfCatalogIsOutdated(name, verified.source());
         progress.accept(new BackupProgress(total.revision(), 0, 0));
         // A backup has no quota. One that nearly fills the default gets a margin for the accounting overhead and
         // growth.
@@ -144,13 +154,50 @@ final class DefaultAdmin implements Admin {
             abortRestore(name, groupId, e);
             throw e;
         }
+        BackupSource.Builder source = imported.source().toBuilder();
+        if (hasAwaitedLocks) {
+            source.clearSuccessorDelayMillis();
+        }
         call(AdminRequest.newBuilder()
                 .setFinishRestore(FinishRestoreRequest.newBuilder()
                         .setNamespace(name)
                         .setGroupId(groupId)
                         .setBackupRevision(total.revision())
-                        .setSource(imported.source())));
+                        .setSource(source)));
         return total;
+    }
+
+    /**
+     * A group of feature level 1 accepts locks during its grant delay. Only a catalog of level 3 delays its activation
+     * instead, and any member of the catalog can become its primary. Returns true if it has waited.
+     */
+    private boolean awaitLocksIfCatalogIsOutdated(String name, BackupSource source) throws InterruptedIOException {
+        ClusterStatus status = getLocalStatus();
+        Map<String, Integer> levelsByNode = status.getNodesList().stream()
+                .filter(node -> !node.getState().equals("removed"))
+                .collect(Collectors.toMap(NodeStatus::getName, NodeStatus::getFeatureLevel));
+        if (levelsByNode.values().stream().allMatch(level -> level > FeatureLevel.INITIAL)
+                || status.getCatalog().getMembersList().stream()
+                        .allMatch(member -> levelsByNode.getOrDefault(member.getNode(), 0) >= 3)) {
+            return false;
+        }
+        long delayMillis = Math.max(
+                Limits.MAX_CANDIDATE_TTL_MILLIS, Math.min(source.getSuccessorDelayMillis(), TimeUnit.DAYS.toMillis(1)));
+        LOG.warn(
+                "The restore of namespace {} starts in {} ms, once earlier locks have expired, because a node has feature level 1",
+                name,
+                delayMillis);
+        try {
+            Thread.sleep(delayMillis);
+            return true;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the restore of namespace " + name + " was interrupted before any change");
+        }
+    }
+
+    private ClusterStatus getLocalStatus() {
+        return call(AdminRequest.newBuilder().setStatus(StatusRequest.newBuilder().setLocalOnly(true))).getStatus();
     }
 
     private BackupFile.Summary importKeys(
