@@ -17,14 +17,11 @@ member could tell the two apart, and it would end fault tolerance at a restart.
 `replacedMajorityOfAllNodesRefusesClientsAfterARestartBehindAPartition` is expected to fail.
 
 **Cost.** A group whose reachable members have all restarted together serves only once one of them reaches a majority of all
-nodes, or the catalog.
+nodes, the catalog, or [all members](bug-restart-waits-for-replaced-nodes.md).
 
-**Safety and availability conflict here.** If half or more of all nodes are down, and the catalog too, such a group waits although it has its own
+**Safety and availability conflict here.** If half or more of all nodes are down, and the catalog too, such a group with an absent member waits although it has its own
 majority, so a namespace then depends on nodes that are not its members. The loss of the catalog's majority alone causes no wait,
-and neither does a failover or a restart of one member at a time. Narrower rules were rejected:
-
-- *All members together suffice.* A group whose members have all been removed can be replaced, and all of them can return.
-- *Half of the nodes suffice.* A forced recovery would then need more than half, and 0.2.0 recovers with three of six.
+and neither does a failover or a restart of one member at a time. It was rejected to let half of the nodes suffice: a forced recovery would then need more than half, and 0.2.0 recovers with three of six.
 
 **The catalog also confirms a group,** after 2 s without a majority. A forced recovery records its pending group before any other step, so a
 linearizable read that finds the group active, with nothing pending, proves that none has begun. A replaced catalog is itself unconfirmed

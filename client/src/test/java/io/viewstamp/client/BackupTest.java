@@ -41,7 +41,8 @@ class BackupTest {
     private static final KeyValue SMALL = ScriptedTest.createKeyValue("c", 5);
 
     private final List<AdminRequest> adminRequests = new CopyOnWriteArrayList<>();
-    private volatile ClusterStatus status = ClusterStatus.newBuilder().setClusterId(7).build();
+    private volatile ClusterStatus status =
+            ClusterStatus.newBuilder().setClusterId(7).build();
     private LoopbackNode node;
     private ViewstampClient client;
     private Path file;
@@ -69,9 +70,7 @@ class BackupTest {
                     .setGetNamespaceInfo(NamespaceInfo.newBuilder().setSuccessorDelayMillis(90_000));
         }
         if (request.getAdmin().hasStatus()) {
-            return Response.newBuilder()
-                    .setAdmin(AdminResponse.newBuilder()
-                            .setStatus(status));
+            return Response.newBuilder().setAdmin(AdminResponse.newBuilder().setStatus(status));
         }
         if (request.hasAdmin()) {
             adminRequests.add(request.getAdmin());
@@ -122,7 +121,8 @@ class BackupTest {
 
         thread.start();
         while (thread.isAlive()
-                && Arrays.stream(thread.getStackTrace()).noneMatch(frame -> frame.getMethodName().equals("sleep"))) {
+                && Arrays.stream(thread.getStackTrace())
+                        .noneMatch(frame -> frame.getMethodName().equals("sleep"))) {
             thread.join(10);
         }
         thread.interrupt();

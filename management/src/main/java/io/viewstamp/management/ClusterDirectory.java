@@ -2,6 +2,7 @@ package io.viewstamp.management;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the {@link Manager} that lists the cluster's nodes and groups, and adds groups. */
@@ -81,6 +82,12 @@ public interface ClusterDirectory {
 
     /** Returns 0 if none was set, or if the group has had target members since. */
     long getActivationDelayMillis(long groupId);
+
+    /** Gossips the wait of a group's deletion, or 0 once it has ended. The manager does not interpret it. */
+    void setDeletionWaitMillis(long groupId, long waitMillis);
+
+    /** Returns the milliseconds of the waits that have not ended, by group id. */
+    Map<Long, Long> getDeletionWaits();
 
     /** Returns the undeleted groups that {@link #setReplacedGroup} has announced for {@code groupId}. */
     List<Long> getSuccessorIds(long groupId);

@@ -197,7 +197,9 @@ final class DefaultAdmin implements Admin {
     }
 
     private ClusterStatus getLocalStatus() {
-        return call(AdminRequest.newBuilder().setStatus(StatusRequest.newBuilder().setLocalOnly(true))).getStatus();
+        return call(AdminRequest.newBuilder()
+                        .setStatus(StatusRequest.newBuilder().setLocalOnly(true)))
+                .getStatus();
     }
 
     private BackupFile.Summary importKeys(

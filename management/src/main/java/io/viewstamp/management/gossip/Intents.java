@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What operators have asked for. The last writer wins; a lost intent delays a move but endangers no data. */
@@ -19,6 +20,7 @@ public final class Intents {
     private final Map<String, NodeIntentEntry> nodeIntents = new HashMap<>();
     private final Map<Long, TargetEntry> targets = new HashMap<>();
     private final Map<Long, Long> replacedIdsBySuccessorId = new TreeMap<>();
+    private final NavigableMap<Long, Long> deletionWaitsByGroupId = new TreeMap<>();
     private BalancerEntry balancer = BalancerEntry.getDefaultInstance();
 
     public Intents(ManagerHost host, EntryStore store) {
@@ -32,6 +34,9 @@ public final class Intents {
 
     public void applyEntry(TargetEntry entry) {
         targets.put(entry.getGroupId(), entry);
+        deletionWaitsByGroupId.compute(
+                entry.getGroupId(),
+                (_, _) -> entry.getDeletionWaitMillis() == 0 ? null : entry.getDeletionWaitMillis());
         replacedIdsBySuccessorId.compute(
                 entry.getGroupId(), (_, _) -> entry.getReplacedGroupId() == 0 ? null : entry.getReplacedGroupId());
     }
@@ -110,11 +115,25 @@ public final class Intents {
     }
 
     public void setActivationDelayMillis(long groupId, long delayMillis) {
-        store.publishEntry(Entry.newBuilder()
-                .setTarget(getTargetEntry(groupId).toBuilder()
-                        .setGroupId(groupId)
-                        .setVersion(createVersion(getTargetVersion(groupId)))
-                        .setActivationDelayMillis(delayMillis)));
+        store.publishEntry(
+                Entry.newBuilder().setTarget(createNextEntry(groupId).setActivationDelayMillis(delayMillis)));
+    }
+
+    public void setDeletionWaitMillis(long groupId, long waitMillis) {
+        if (getTargetEntry(groupId).getDeletionWaitMillis() != waitMillis) {
+            store.publishEntry(
+                    Entry.newBuilder().setTarget(createNextEntry(groupId).setDeletionWaitMillis(waitMillis)));
+        }
+    }
+
+    public Map<Long, Long> getDeletionWaits() {
+        return new TreeMap<>(deletionWaitsByGroupId);
+    }
+
+    private TargetEntry.Builder createNextEntry(long groupId) {
+        return getTargetEntry(groupId).toBuilder()
+                .setGroupId(groupId)
+                .setVersion(createVersion(getTargetVersion(groupId)));
     }
 
     public long getActivationDelayMillis(long groupId) {
@@ -135,6 +154,7 @@ public final class Intents {
                 .setTarget(TargetEntry.newBuilder()
                         .setGroupId(groupId)
                         .setVersion(version)
+                        .setDeletionWaitMillis(getTargetEntry(groupId).getDeletionWaitMillis())
                         .addAllMembers(members)));
     }
 

@@ -336,6 +336,16 @@ public final class GossipManager implements Manager {
     }
 
     @Override
+    public void setDeletionWaitMillis(long groupId, long waitMillis) {
+        intents.setDeletionWaitMillis(groupId, waitMillis);
+    }
+
+    @Override
+    public Map<Long, Long> getDeletionWaits() {
+        return intents.getDeletionWaits();
+    }
+
+    @Override
     public List<Long> getSuccessorIds(long groupId) {
         return intents.getSuccessorIds(groupId).stream()
                 .filter(successorId -> {

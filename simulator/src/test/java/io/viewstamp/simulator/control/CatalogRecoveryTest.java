@@ -10,9 +10,12 @@ import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.simulator.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogRecoveryTest {
     private final ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1);
@@ -85,8 +88,11 @@ class CatalogRecoveryTest {
         long groupId = cluster.run("n1", Requests.startRestore("orders", "n1", "n4", "n5"))
                 .getRoute()
                 .getGroupId();
-        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
-        cluster.runForMillis(10_000);
+        // The group reports its feature level, and loses its majority before the catalog commits.
+        List.of("n2", "n3").forEach(node -> cluster.getNode(node).stallDisk(500));
+        cluster.scheduler.schedule(
+                250 * Scheduler.MILLISECOND,
+                () -> List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill()));
         cluster.runExpectingFailure(
                 "n3",
                 AdminRequest.newBuilder()
@@ -105,9 +111,7 @@ class CatalogRecoveryTest {
         cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS - 30_000);
         assertThat(cluster.campaign(groupId, 1_000)).isZero();
         cluster.runForMillis(delayMillis - Limits.MAX_LOCK_TTL_MILLIS);
-        Command.Builder open = Command.newBuilder()
-                .setOpenSession(OpenSessionRequest.newBuilder().setSessionId(1).setTtlMillis(delayMillis));
-        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, Requests.write(open)));
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, openLease(delayMillis)));
         Request.Builder lock = Requests.put("truck/1", "");
         lock.getWriteBuilder().getCommandBuilder().getPutBuilder().setSessionId(1);
         assertThat(cluster.callGroup(groupId, lock).getFailure().getMessage())
@@ -115,6 +119,51 @@ class CatalogRecoveryTest {
         cluster.runForMillis(60_000);
         ScriptedCluster.requireSuccess(cluster.callGroup(groupId, lock));
         assertThat(cluster.campaign(groupId, 1_000)).isPositive();
+    }
+
+    @Test
+    void waitOfALostNamespacesDeletionOutlastsTheCatalog() {
+        long ttlMillis = 280_000;
+        startDeletionOfLostNamespace(ttlMillis);
+        recoverCatalogAfterDiskLosses();
+
+        long groupId = cluster.run("n5", Requests.create("orders")).getRoute().getGroupId();
+
+        cluster.runForMillis(ttlMillis - 60_000);
+        assertThat(cluster.callGroup(groupId, openLease(ttlMillis)).getFailure().getCode())
+                .isEqualTo(FailureCode.FAILED_PRECONDITION);
+        cluster.runForMillis(120_000);
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, openLease(ttlMillis)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void elapsedWaitOfADeletionDelaysNoSuccessor(boolean elapsesBeforeTheLoss) {
+        startDeletionOfLostNamespace(70_000);
+        cluster.runForMillis(elapsesBeforeTheLoss ? 80_000 : 0);
+        recoverCatalogAfterDiskLosses();
+        cluster.runForMillis(elapsesBeforeTheLoss ? 0 : 80_000);
+
+        long groupId = cluster.run("n5", Requests.create("orders")).getRoute().getGroupId();
+
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, openLease(10_000)));
+    }
+
+    private void startDeletionOfLostNamespace(long ttlMillis) {
+        long groupId = cluster.run("n1", Requests.create("orders", "n3", "n4", "n5"))
+                .getRoute()
+                .getGroupId();
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, openLease(ttlMillis)));
+        cluster.runForMillis(1_000);
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        cluster.runExpectingFailure(
+                "n1", Requests.delete("orders").setTimeoutMillis(10_000), FailureCode.OUTCOME_UNKNOWN);
+    }
+
+    private static Request.Builder openLease(long ttlMillis) {
+        return Requests.write(Command.newBuilder()
+                .setOpenSession(OpenSessionRequest.newBuilder().setSessionId(1).setTtlMillis(ttlMillis)));
     }
 
     @Test

@@ -121,6 +121,73 @@ class ForcedRecoveryTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {6, 9})
+    void completeGroupsServeAfterARestartAlthoughTheOtherNodesAreDead(int nodeCount) {
+        ScriptedCluster cluster = startWithReplacedNodes(nodeCount);
+
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.getStatus("n1", "default").getServing()).isTrue();
+        long groupId = cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
+        assertThat(cluster.put(groupId, "key", "value")).isPositive();
+    }
+
+    @Test
+    void removalOfReplacedNodesEndsTheWaitOfAnIncompleteGroup() {
+        ScriptedCluster cluster = startWithReplacedNodes(6);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        cluster.runExpectingFailure("n1", Requests.remove("n3", false), FailureCode.UNAVAILABLE);
+        List.of("n4", "n5", "n6").forEach(node -> cluster.run("n1", Requests.remove(node, false)));
+
+        cluster.waitUntil(
+                "the group serves", () -> cluster.getStatus("n1", "default").getServing());
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A group serves after its replacement if all its members were removed, and return behind a partition")
+    void removedMembersRefuseClientsAfterARestartBehindAPartition() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        long groupId = createNamespaceAndKillMajority(cluster);
+        cluster.getNode("n3").kill();
+        cluster.runForMillis(10_000);
+        List.of("n1", "n2", "n3").forEach(node -> cluster.run("n4", Requests.remove(node, false)));
+        cluster.run("n4", Requests.forceRecovery("orders"));
+
+        assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
+    }
+
+    @Test
+    void replacedCatalogAnswersNothingAlthoughAllItsMembersReturn() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
+        cluster.runForMillis(1_000);
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        cluster.run("n1", Requests.forceRecovery("_catalog"));
+        cluster.partition("n4", "n5", "n6");
+
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.await(cluster.sendAdmin("n4", Requests.create("orders")))
+                        .hasFailure())
+                .isTrue();
+    }
+
+    /** All groups are on n1, n2 and n3, and all nodes are down. */
+    private static ScriptedCluster startWithReplacedNodes(int nodeCount) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(nodeCount, 1);
+        List.of("_catalog", "default").forEach(name -> cluster.run("n1", Requests.move(name, "n1", "n2", "n3")));
+        cluster.runForMillis(5_000);
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).kill());
+        return cluster;
+    }
+
     @Test
     void replacedCatalogConfirmsNoReplacedGroup() {
         ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
@@ -155,7 +222,7 @@ class ForcedRecoveryTest {
         List.of(nodes).forEach(node -> cluster.getNode(node).start());
         cluster.runForMillis(15_000);
         for (Request.Builder request : List.of(Requests.get("key"), Requests.put("key", "lost"))) {
-            assertThat(cluster.offer(groupId, List.of("n1", "n2"), request).hasFailure())
+            assertThat(cluster.offer(groupId, List.of(nodes), request).hasFailure())
                     .as("the replaced group refuses")
                     .isTrue();
         }

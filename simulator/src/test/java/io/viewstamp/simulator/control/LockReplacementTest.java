@@ -172,6 +172,37 @@ class LockReplacementTest {
     }
 
     @Test
+    void restoreWaitsIfABrokenLinkKeepsTheNewGroupAtFeatureLevelOne() {
+        cluster = ScriptedCluster.startInitialized(5, 1);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.network.blockLink("n4", "n5", 600 * Scheduler.SECOND);
+        cluster.network.blockLink("n5", "n4", 600 * Scheduler.SECOND);
+        cluster.getNode("n4").kill();
+        cluster.getNode("n4").start();
+        cluster.runForMillis(10_000);
+        long groupId = cluster.run("n1", Requests.startRestore("orders", "n4", "n5", "n1"))
+                .getRoute()
+                .getGroupId();
+        long startMillis = cluster.getNowMillis();
+
+        CompletableFuture<Response> restore = cluster.sendAdmin(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setTimeoutMillis(100_000)
+                        .setFinishRestore(FinishRestoreRequest.newBuilder()
+                                .setNamespace("orders")
+                                .setGroupId(groupId)
+                                .setSource(BackupSource.newBuilder()
+                                        .setClusterId(ScriptedCluster.CLUSTER_ID)
+                                        .setNamespace("default"))));
+
+        ScriptedCluster.requireSuccess(cluster.await(restore));
+        assertThat(cluster.getStatus("n1", "orders").getFeatureLevel()).isEqualTo(FeatureLevel.INITIAL);
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
+    }
+
+    @Test
     void restoreAtFeatureLevelOneWaitsForLocks() {
         cluster = ScriptedCluster.startInitialized(3, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL));
         long startMillis = cluster.getNowMillis();

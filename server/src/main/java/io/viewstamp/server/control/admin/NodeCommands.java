@@ -11,6 +11,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
+import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.DeclareLost;
@@ -30,12 +31,14 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drains and removes nodes. This needs a majority of the nodes, but not the catalog. */
+/** Drains and removes nodes. This needs a majority of the nodes, or for a replaced node the catalog. */
 final class NodeCommands {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommands.class);
 
     /** All nodes notice a failure within this time. */
     private static final long DETECTION_TIMEOUT_MILLIS = 20_000;
+
+    private static final long CATALOG_TIMEOUT_MILLIS = 1_000;
 
     private final ControlContext context;
     private final PlacementControl placement;
@@ -130,6 +133,31 @@ final class NodeCommands {
                 context, GossipExchange.createEmptySurvey().setSubjectNode(node), operation);
     }
 
+    /**
+     * Like {@link #surveyNode}. Replaced nodes can be half of all, so for one that no group includes and no node reaches, a
+     * quorum of the catalog also shows that this node is not cut off.
+     */
+    CompletableFuture<ClusterSurvey> surveyForRemoval(String node) {
+        return GossipExchange.pullState(
+                        context, GossipExchange.createEmptySurvey().setSubjectNode(node))
+                .thenCompose(survey -> {
+                    if (survey.hasMajority(context.getNodeNames())) {
+                        return completedFuture(survey);
+                    }
+                    return Futures.ignoreFailure(Futures.invoke(() -> new GroupClient(context, context.requireCatalog())
+                                    .confirmPrimary(context.scheduler().computeDeadline(CATALOG_TIMEOUT_MILLIS))))
+                            .thenApply(primary -> {
+                                if (primary.isEmpty()
+                                        || !context.getGroupsOf(node).isEmpty()) {
+                                    survey.requireMajority(
+                                            context.getNodeNames(), "removing a node", FailureCode.UNAVAILABLE);
+                                }
+                                survey.requireUnreachable(node);
+                                return survey;
+                            });
+                });
+    }
+
     CompletableFuture<Empty> resume(String node, RequestBinding binding) {
         return setIntent(node, NodeIntent.ACTIVE, binding);
     }
@@ -140,12 +168,18 @@ final class NodeCommands {
                 .retry(
                         context.scheduler().limitDeadline(deadlineNanos, DETECTION_TIMEOUT_MILLIS),
                         () -> checkRemovable(node))
-                .thenCompose(_ -> setIntent(node, NodeIntent.REMOVED, binding));
+                .thenCompose(survey -> {
+                    if (survey.hasMajority(context.getNodeNames())) {
+                        return setIntent(node, NodeIntent.REMOVED, binding);
+                    }
+                    placement.setNodeIntent(node, NodeIntent.REMOVED, binding.getIntentVersion());
+                    return GossipExchange.pushState(context).thenApply(_ -> Empty.getDefaultInstance());
+                });
     }
 
-    private CompletableFuture<Empty> checkRemovable(String node) {
+    private CompletableFuture<ClusterSurvey> checkRemovable(String node) {
         return Futures.ignoreFailure(context.rpc().probeNode(node))
-                .thenCombine(surveyNode(node, "removing a node"), (reply, survey) -> {
+                .thenCombine(surveyForRemoval(node), (reply, survey) -> {
                     int groupCount = context.getGroupsOf(node).size();
                     if (groupCount > 0) {
                         if (reply.isPresent()) {
@@ -156,7 +190,7 @@ final class NodeCommands {
                         }
                         survey.requireUnreachable(node);
                     }
-                    return Empty.getDefaultInstance();
+                    return survey;
                 });
     }
 

@@ -264,7 +264,10 @@ public final class RequestHandler {
     private CompletableFuture<AdminResponse> removeNode(AdminRequest request, long deadlineNanos) {
         String node = request.getRemoveNode().getNode();
         if (!request.getRemoveNode().getLost()) {
-            return runOnNode(request, node, binding -> nodeCommands.remove(node, binding, deadlineNanos));
+            return nodeCommands
+                    .surveyForRemoval(node)
+                    .thenCompose(_ -> runBoundToNode(
+                            request, node, binding -> nodeCommands.remove(node, binding, deadlineNanos)));
         }
         // The declaration requires its majority by itself.
         return GossipExchange.pullState(context, GossipExchange.createEmptySurvey())

@@ -42,6 +42,7 @@ final class CatalogInventory {
     private final NamespaceLifecycle lifecycle;
     private final Consumer<String> deletionFinisher;
     private final Set<String> repliedNodes = new HashSet<>();
+    private final Set<Long> measuredGroupIds = new HashSet<>();
     private CompletableFuture<ClusterSurvey> collection = completedFuture(new ClusterSurvey());
     private boolean complete;
 
@@ -112,6 +113,7 @@ final class CatalogInventory {
     CompletableFuture<Void> finishInheritedWorkflows() {
         return collectGroups()
                 .thenCompose(survey -> {
+                    context.directory().getDeletionWaits().forEach(this::measureDeletionWait);
                     Set<Long> groupIds = new TreeSet<>(survey.getGroupIds());
                     listInheritedGroups().forEach(group -> groupIds.add(group.groupId()));
                     groupIds.removeIf(groupId -> !store.isInherited(groupId));
@@ -123,6 +125,14 @@ final class CatalogInventory {
                                 FailureCode.UNAVAILABLE, "some groups of earlier catalogs have not replied");
                     }
                 });
+    }
+
+    /** Until the wait has passed here, {@link NamespaceLifecycle} delays the grants of the name's next group. */
+    private void measureDeletionWait(long groupId, long waitMillis) {
+        GroupDescriptor group = context.directory().findDescriptor(groupId);
+        if (store.isInherited(groupId) && group != null && group.deleted() && measuredGroupIds.add(groupId)) {
+            context.scheduler().schedule(waitMillis, () -> context.directory().setDeletionWaitMillis(groupId, 0));
+        }
     }
 
     private CompletableFuture<ClusterSurvey> collectGroups() {

@@ -129,7 +129,7 @@ final class ForcedRecovery {
                             .thenCompose(started -> lifecycle.abortOnFailure(
                                     started,
                                     lifecycle
-                                            .awaitLocksAtInitialLevel(started, grantDelayMillis)
+                                            .awaitLevelOrLocks(started, grantDelayMillis, 0)
                                             .thenCompose(_ -> copySurvivor(oldGroup, survivor, started))))
                             .thenCompose(filled -> {
                                 LOG.warn(

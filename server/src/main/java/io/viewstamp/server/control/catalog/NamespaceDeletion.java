@@ -135,7 +135,11 @@ final class NamespaceDeletion {
         return sealActiveGroup(entry, group)
                 .thenCompose(activeSeal -> Futures.runAll(earlierGroups, earlier -> sealEarlierGroup(entry, earlier))
                         .thenCompose(earlierSeals -> {
-                            Seal seal = earlierSeals.stream().reduce(activeSeal, NamespaceDeletion::combineSeals);
+                            Seal inheritedSeal = Seal.newBuilder()
+                                    .setRemainingWaitMillis(lifecycle.getInheritedWaitMillis(entry.namespace()))
+                                    .build();
+                            Seal seal = earlierSeals.stream()
+                                    .reduce(combineSeals(activeSeal, inheritedSeal), NamespaceDeletion::combineSeals);
                             LOG.info(
                                     "Sealed namespace {}; its name is free once grants expire, in {} ms",
                                     entry.namespace(),
@@ -147,8 +151,19 @@ final class NamespaceDeletion {
                             if (activeSeal.getEstimated()) {
                                 deletedIds.add(group.groupId());
                             }
-                            return store.update(entry, update, deletedIds);
+                            return publishWait(
+                                            group.groupId(), deletedIds.isEmpty() ? 0 : seal.getRemainingWaitMillis())
+                                    .thenCompose(_ -> store.update(entry, update, deletedIds));
                         }));
+    }
+
+    /** The replicas of a deleted group cannot tell a rebuilt catalog how long its locks last, so gossip must. */
+    private CompletableFuture<?> publishWait(long groupId, long waitMillis) {
+        if (waitMillis == 0) {
+            return Futures.completeEmpty();
+        }
+        context.directory().setDeletionWaitMillis(groupId, waitMillis);
+        return GossipExchange.pushState(context);
     }
 
     private CompletableFuture<Seal> sealActiveGroup(Entry entry, GroupDescriptor group) {
@@ -234,6 +249,7 @@ final class NamespaceDeletion {
                     if (remainingMillis > 0) {
                         update.getActiveBuilder().getSealBuilder().setRemainingWaitMillis(remainingMillis);
                     } else {
+                        context.directory().setDeletionWaitMillis(active.getGroupId(), 0);
                         update = RequestHistory.addRequest(
                                 entry.record(), active.getRequestToken(), active.getGroupId());
                         if (active.getSeal().getEstimated()) {

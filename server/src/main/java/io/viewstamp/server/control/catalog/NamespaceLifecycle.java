@@ -11,8 +11,8 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
+import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
@@ -25,6 +25,7 @@ import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.PendingGroup
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.GossipExchange;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -119,8 +120,13 @@ final class NamespaceLifecycle {
                     // compacted.
                     long startRevision = record.getSealedRevision() == 0 ? 1 : record.getSealedRevision() + 2;
                     // A rebuilt catalog lacks the sealed revisions.
-                    return commitActive(
-                            started, store.isRebuilt() ? computeStartRevision(started, 0) : startRevision, 0, 0);
+                    long grantDelayMillis = getInheritedWaitMillis(entry.namespace());
+                    return awaitLevelOrLocks(started, grantDelayMillis, 0)
+                            .thenCompose(_ -> commitActive(
+                                    started,
+                                    store.isRebuilt() ? computeStartRevision(started, 0) : startRevision,
+                                    grantDelayMillis,
+                                    0));
                 });
     }
 
@@ -143,16 +149,18 @@ final class NamespaceLifecycle {
                         : completedFuture(NamespaceRecord.getDefaultInstance());
         return knownSource.thenCompose(sourceRecord -> {
             boolean isSealed = !record.getSealEstimated() && hasAwaitedLocks(sourceRecord, request);
-            long grantDelayMillis = isSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis());
+            long grantDelayMillis = Math.max(
+                    isSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis()),
+                    getInheritedWaitMillis(entry.namespace()));
             // A backup of any age lacks the later locks. No wait can cover those of a source that still exists.
             boolean delaysLocks = !isSealed && !sourceRecord.hasActive();
             long lockDelayMillis = delaysLocks && isSupportedByAllNodes(3) ? Limits.MAX_LOCK_TTL_MILLIS : 0;
-            return awaitLocksAtInitialLevel(entry, grantDelayMillis)
-                    .thenCompose(_ -> commitActive(
+            return awaitLevelOrLocks(entry, grantDelayMillis, lockDelayMillis)
+                    .thenCompose(remainingLockDelayMillis -> commitActive(
                             entry,
                             computeStartRevision(entry, request.getBackupRevision()),
                             grantDelayMillis,
-                            lockDelayMillis));
+                            remainingLockDelayMillis));
         });
     }
 
@@ -167,16 +175,68 @@ final class NamespaceLifecycle {
                 && !mayHaveLongerLock;
     }
 
-    /** A group of feature level 1 accepts locks during its grant delay, so it must not be activated before that ends. */
-    CompletableFuture<Empty> awaitLocksAtInitialLevel(Entry entry, long grantDelayMillis) {
-        if (grantDelayMillis == 0 || isSupportedByAllNodes(FeatureLevel.INITIAL + 1)) {
-            return Futures.completeEmpty();
+    /**
+     * A group of feature level 1 accepts locks during its grant delay, and one of level 2 has no lock delay. So this waits
+     * until the pending group has the level that its delays need, or until they have passed.
+     *
+     * @return the lock delay for the activation, which is 0 unless the group has reached level 3
+     */
+    CompletableFuture<Long> awaitLevelOrLocks(Entry entry, long grantDelayMillis, long lockDelayMillis) {
+        long waitMillis = addClockDrift(Math.max(grantDelayMillis, lockDelayMillis));
+        if (waitMillis == 0) {
+            return completedFuture(0L);
         }
-        LOG.warn(
-                "Namespace {} starts in {} ms, once earlier locks have expired, because a node has feature level 1",
-                entry.namespace(),
-                addClockDrift(grantDelayMillis));
-        return context.scheduler().sleep(addClockDrift(grantDelayMillis));
+        int requiredLevel = lockDelayMillis > 0 ? 3 : 2;
+        long deadlineNanos = context.scheduler().computeDeadline(waitMillis);
+        CompletableFuture<Optional<Empty>> reached = isSupportedByAllNodes(requiredLevel)
+                ? Futures.ignoreFailure(
+                        context.scheduler().retry(deadlineNanos, () -> checkLevel(entry, requiredLevel)))
+                : completedFuture(Optional.empty());
+        context.scheduler().schedule(GROUP_TIMEOUT_MILLIS, () -> {
+            if (!reached.isDone() || !isSupportedByAllNodes(requiredLevel)) {
+                LOG.warn(
+                        "Namespace {} starts within {} ms, once earlier locks have expired, because its group lacks feature level {}",
+                        entry.namespace(),
+                        context.scheduler().getRemainingMillis(deadlineNanos),
+                        requiredLevel);
+            }
+        });
+        return reached.thenCompose(result -> result.isPresent()
+                ? completedFuture(lockDelayMillis)
+                : context.scheduler()
+                        .sleep(context.scheduler().getRemainingMillis(deadlineNanos))
+                        .thenApply(_ -> 0L));
+    }
+
+    /** A group's level rises only once its primary has reached every member, and before its activation only at a write. */
+    private CompletableFuture<Empty> checkLevel(Entry entry, int requiredLevel) {
+        PendingGroup pending = entry.record().getPending();
+        GroupClient group = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
+        long deadlineNanos = context.scheduler().computeDeadline(GROUP_TIMEOUT_MILLIS);
+        return group.write(Command.newBuilder().setImportKeys(ImportRequest.getDefaultInstance()), deadlineNanos)
+                .thenCompose(_ -> group.readInfo(deadlineNanos))
+                .thenApply(info -> {
+                    if (info.getFeatureLevel() < requiredLevel) {
+                        throw new ControlException(
+                                FailureCode.UNAVAILABLE,
+                                "group " + pending.getGroupId() + " has feature_level=" + info.getFeatureLevel());
+                    }
+                    return Empty.getDefaultInstance();
+                });
+    }
+
+    /** Returns the longest wait that a lost catalog has left unfinished in a deletion of {@code namespace}, or 0. */
+    long getInheritedWaitMillis(String namespace) {
+        return context.directory().getDeletionWaits().entrySet().stream()
+                .filter(wait -> {
+                    GroupDescriptor group = context.directory().findDescriptor(wait.getKey());
+                    return store.isInherited(wait.getKey())
+                            && group != null
+                            && group.namespace().equals(namespace);
+                })
+                .mapToLong(wait -> Math.min(wait.getValue(), MAX_GRANT_DELAY_MILLIS))
+                .max()
+                .orElse(0);
     }
 
     private boolean isSupportedByAllNodes(int featureLevel) {

@@ -244,9 +244,13 @@ public final class ClusterSurvey {
         return requireMajority(nodes, operation, FailureCode.FAILED_PRECONDITION);
     }
 
-    List<String> requireMajority(List<String> nodes, String operation, FailureCode failureCode) {
+    public boolean hasMajority(List<String> nodes) {
+        return 2 * nodes.stream().filter(this::hasReplied).count() > nodes.size();
+    }
+
+    public List<String> requireMajority(List<String> nodes, String operation, FailureCode failureCode) {
         List<String> replied = nodes.stream().filter(this::hasReplied).toList();
-        if (2 * replied.size() <= nodes.size()) {
+        if (!hasMajority(nodes)) {
             throw new ControlException(
                     failureCode,
                     operation + " needs replies from a majority of the " + nodes.size() + " known nodes, but only "

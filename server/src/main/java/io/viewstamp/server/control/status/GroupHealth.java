@@ -103,7 +103,8 @@ public final class GroupHealth {
             default -> {
                 if (primary.getUnconfirmed()) {
                     status.setWaitingFor(
-                            "a majority of all nodes: its members have restarted, and must learn whether a forced recovery has replaced it");
+                            "a majority of all nodes: its members have restarted, and must learn whether a forced recovery has replaced it;"
+                                    + " start the absent nodes, or remove those that are gone");
                 } else if (!context.directory()
                         .getSuccessorIds(descriptor.groupId())
                         .isEmpty()) {
