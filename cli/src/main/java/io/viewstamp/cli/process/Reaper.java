@@ -25,6 +25,10 @@ final class Reaper {
 
     /** The command gets this JVM's environment with the caller's locale, and {@code addedEnvironment}. */
     static ProcessBuilder createBuilder(List<String> command, Map<String, String> addedEnvironment) throws IOException {
+        Path directoryLink = Path.of("/proc/" + ProcessHandle.current().pid() + "/cwd");
+        // A JVM cannot start in a directory that was deleted. One that the user cannot enter can only be inherited.
+        boolean inheritsDirectory =
+                !Files.isExecutable(directoryLink) || Files.exists(Files.readSymbolicLink(directoryLink));
         ProcessBuilder builder = new ProcessBuilder(
                 "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -40,7 +44,7 @@ final class Reaper {
                         .map(entry -> Path.of(entry).toAbsolutePath().toString())
                         .collect(Collectors.joining(":")),
                 SubreaperLauncher.class.getName(),
-                "/proc/" + ProcessHandle.current().pid() + "/cwd",
+                inheritsDirectory ? "" : directoryLink.toString(),
                 "bash",
                 "--norc",
                 "-p", // Ignores BASH_ENV and exported functions.
@@ -48,8 +52,9 @@ final class Reaper {
                 Scripts.readScript("reaper.sh"),
                 "viewstamp-reaper",
                 Long.toString(ProcessHandle.current().pid()));
-        // A JVM cannot start in a directory that was deleted.
-        builder.directory(Path.of("/").toFile());
+        if (!inheritsDirectory) {
+            builder.directory(Path.of("/").toFile());
+        }
         Map<String, String> environment = builder.environment();
         environment.putAll(addedEnvironment);
         for (String name : JVM_VARIABLES) {

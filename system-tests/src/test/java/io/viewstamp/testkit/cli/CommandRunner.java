@@ -79,6 +79,18 @@ final class CommandRunner implements AutoCloseable {
                         .directory(directory.toFile()));
     }
 
+    /** Starts the process in directory after revoking the permission to enter it, also from root. */
+    Process startInInaccessibleDirectory(Path directory, String... arguments) {
+        String script = """
+                chmod 600 .
+                ((EUID != 0)) || set -- setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search "$@"
+                exec "$@"
+                """;
+        ProcessBuilder builder = new ProcessBuilder("bash", "-c", script, "bash").directory(directory.toFile());
+        builder.command().addAll(ChildProcesses.buildViewstampCommand("client", List.of(), List.of(arguments)));
+        return startProcess(builder);
+    }
+
     /** Starts the JVM as bin/viewstamp does, but on this JVM's class path. bash expands shellArguments. */
     Process startThroughLauncher(Map<String, String> localeVariables, String shellArguments) {
         String script = """

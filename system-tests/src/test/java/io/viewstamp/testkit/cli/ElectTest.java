@@ -302,6 +302,16 @@ class ElectTest {
         assertThat(CommandRunner.readLine(elect)).isEqualTo(directory + " (deleted)");
     }
 
+    @Test
+    void commandRunsInADirectoryThatItsUserCannotEnter(@TempDir Path parent) throws Exception {
+        Path directory = Files.createDirectory(parent.resolve("private"));
+        Process elect = cli.startInInaccessibleDirectory(
+                directory, "elect", "inaccessible", "--", "sh", "-c", "readlink /proc/self/cwd; cd . || echo denied");
+
+        assertThat(elect.inputReader().lines()).containsExactly(directory.toString(), "denied");
+        assertThat(elect.waitFor()).isZero();
+    }
+
     /** The leader, whose TTL is 10 s, must outlast several renewals, and its tree must end with it. */
     private static void assertStillGuarded(Process elect, String election, List<Long> pids) throws Exception {
         assertThat(elect.waitFor(Duration.ofSeconds(11))).as("elect has exited").isFalse();
