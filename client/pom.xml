@@ -42,5 +42,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

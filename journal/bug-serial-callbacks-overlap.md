@@ -26,6 +26,18 @@ abort `onReleased(0)` before the work on shard 0 has stopped, which leaves two a
 Nor can the client tell a hung callback from one that returns a second later. Moving the queued shards at one release timeout, as 0.2.0 promised, would make every
 slightly late callback overlap the next. An overlap can corrupt the application's state, and a later handoff only costs time, so the margin stays.
 
+## Against the promises of 0.2.0
+
+| Promise | Today |
+|---|---|
+| The callbacks of one shard alternate and never overlap | Holds: a bypass starts only the callbacks of other shards. |
+| After a failed `onAcquired`, `onReleased` follows and the shard moves | Holds. |
+| A shard has one active owner | Holds for the queued shards, which 0.2.0 broke. |
+| Without options, callbacks run one at a time | **Broken** by a hung callback: `serialCallbacksDoNotOverlapWhenOneHangs` is expected to fail. |
+| The queued releases move once a callback has hung for the release timeout | **Broken**, they move later: `shardBehindAHungCallbackMovesAfterOneReleaseTimeout` is expected to fail. |
+
+The manual describes the exception, but that is no fix, so both remain known issues.
+
 **Test.** `BlockingCallbackTest`: `pauseOfTheProcessDoesNotCountAsAHungCallback`, `callbackThatWaitsForTheTimeoutOfACallStaysSerial` and `withoutForcedReleaseCallbacksAreAlwaysSerial`.
 
 **Cost.** With a release timeout below 15 s, shards behind a hung callback move up to 10 s later. One timer per second and queued release.

@@ -16,3 +16,17 @@ from an ordinary deploy, so a shared order is needed. A counter in the catalog w
 
 **Cost.** A join in a second namespace waits for the first join's result, for at most 2 s. If the successor's clock is behind by more than the predecessor's age, and its first join
 does not meet the predecessor or is not answered in those 2 s, the successor is the one that is replaced in the other namespace. Ownership never depends on these times.
+
+## The remainder is open
+
+`successorWhoseClockIsBehindWinsAfterJoiningANewNamespaceFirst` is expected to fail. Let P hold a set in namespace B, and let S join in A and then in B. Either S started after P and
+its clock is behind, or S started first and was paused before its second join. A and B exchange nothing, and B gets the same requests in both cases, but must let S win only in the first.
+These alternatives were examined, and none was built:
+
+| Order by | Why not |
+|---|---|
+| The nodes' wall clocks | It moves the assumption to the nodes, whose clocks may differ by a minute today. |
+| The age of each process, by its monotonic clock | A join that a pause or a partition delays understates the age, so a predecessor would displace its successor without any clock error. |
+| A counter in the catalog | Correct, but no worker with an instance id could start while the catalog is down. |
+
+Until then, a successor avoids the bug by first joining a set that its predecessor has.

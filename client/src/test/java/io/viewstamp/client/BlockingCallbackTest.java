@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,11 +98,15 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     }
 
     private void waitUntil(BooleanSupplier condition) {
+        waitUntil(Duration.ofSeconds(20), condition);
+    }
+
+    private void waitUntil(Duration timeout, BooleanSupplier condition) {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                     .as("wait after events=%s", events)
-                    .isLessThan(Duration.ofSeconds(20));
+                    .isLessThan(timeout);
             for (Exchange write : a.takeWrites()) {
                 if (write.getCommand().hasResign()) {
                     events.add("resigned " + write.getCommand().getResign().getElection());
@@ -166,6 +171,26 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     private void assertSecondReleaseWaits() throws InterruptedException {
         Thread.sleep(200);
         assertThat(hasSecondReleaseStarted()).as("events=%s", events).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("The releases behind a serial shard callback that hangs run beside it")
+    void serialCallbacksDoNotOverlapWhenOneHangs() {
+        queueBehindBlockedRelease(SERIAL);
+        loop.advanceMillis(10 * RELEASE_TIMEOUT_MILLIS);
+        waitForEvent("resigned s/1");
+
+        assertThat(hasSecondReleaseStarted()).as("events=%s", events).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("The shards behind a serial shard callback that hangs move after two release timeouts, not one")
+    void shardBehindAHungCallbackMovesAfterOneReleaseTimeout() {
+        queueBehindBlockedRelease(SERIAL);
+        loop.advanceMillis(RELEASE_TIMEOUT_MILLIS);
+
+        // The virtual clock stands still, so no timeout lets the shard move.
+        waitUntil(Duration.ofSeconds(2), () -> events.contains("resigned s/1"));
     }
 
     @Test

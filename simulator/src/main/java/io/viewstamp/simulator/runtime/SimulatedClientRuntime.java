@@ -16,11 +16,16 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
     private final SimulatedProcess process;
     private final SimulatedNetwork network;
     private final SimulatedLoop loop;
+    private long wallClockOffsetMicros;
 
     public SimulatedClientRuntime(SimulatedProcess process, SimulatedNetwork network) {
         this.process = process;
         this.network = network;
         loop = SimulatedLoop.createEventLoop(process);
+    }
+
+    public void setWallClockOffsetMicros(long offsetMicros) {
+        wallClockOffsetMicros = offsetMicros;
     }
 
     @Override
@@ -30,7 +35,7 @@ public final class SimulatedClientRuntime implements ClientLoop, Transport {
 
     @Override
     public long getWallClockMicros() {
-        return process.getScheduler().getNowNanos() / Scheduler.MICROSECOND;
+        return process.getScheduler().getNowNanos() / Scheduler.MICROSECOND + wallClockOffsetMicros;
     }
 
     @Override

@@ -29,6 +29,7 @@ final class ScriptedClient {
 
     final String host;
     final SimulatedProcess process;
+    final SimulatedClientRuntime runtime;
     final ViewstampClient client;
     final Namespace namespace;
 
@@ -39,7 +40,7 @@ final class ScriptedClient {
         this.host = host;
         SplittableRandom random = new SplittableRandom(host.hashCode() + cluster.scheduler.getTraceHash());
         process = new SimulatedProcess(cluster.scheduler, host, random.split());
-        SimulatedClientRuntime runtime = new SimulatedClientRuntime(process, cluster.network);
+        runtime = new SimulatedClientRuntime(process, cluster.network);
         client = ViewstampClient.builder()
                 .endpoints(cluster.getNodeNames().stream()
                         .map(SimulatedNetwork::getAddress)

@@ -7,6 +7,7 @@ import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.simulator.control.Requests;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,35 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
                 List.of(joinShardSet(successor, ScriptedClient.NAMESPACE), joinShardSet(successor, OTHER_NAMESPACE));
 
         assertTakeover(List.of(predecessorFirst, client.await(predecessorSecond)), successors);
+    }
+
+    @Test
+    void successorWhoseClockIsBehindWinsIfItsFirstJoinMeetsThePredecessor() {
+        ScriptedClient successor = startSuccessorWithClockBehind();
+        List<ShardMembership> predecessors =
+                List.of(joinShardSet(client, ScriptedClient.NAMESPACE), joinShardSet(client, OTHER_NAMESPACE));
+
+        assertTakeover(
+                predecessors,
+                List.of(joinShardSet(successor, OTHER_NAMESPACE), joinShardSet(successor, ScriptedClient.NAMESPACE)));
+    }
+
+    @Test
+    @ExpectedFailure("A successor that joins sets in several namespaces can be replaced itself if its clock is behind")
+    void successorWhoseClockIsBehindWinsAfterJoiningANewNamespaceFirst() {
+        ScriptedClient successor = startSuccessorWithClockBehind();
+        ShardMembership predecessor = joinShardSet(client, ScriptedClient.NAMESPACE);
+
+        assertTakeover(
+                List.of(predecessor),
+                List.of(joinShardSet(successor, OTHER_NAMESPACE), joinShardSet(successor, ScriptedClient.NAMESPACE)));
+    }
+
+    private ScriptedClient startSuccessorWithClockBehind() {
+        startCluster();
+        cluster.run(primary, Requests.create(OTHER_NAMESPACE));
+        client.runtime.setWallClockOffsetMicros(60_000_000);
+        return new ScriptedClient(cluster, "successor");
     }
 
     private void assertTakeover(List<ShardMembership> predecessors, List<ShardMembership> successors) {
