@@ -72,10 +72,13 @@ class ShadedClientTest {
             client.getAdmin().initCluster();
 
             assertThat(client.getNamespace("default").put("key", "value")).isPositive();
-            assertThat(Thread.getAllStackTraces().values().stream()
-                            .flatMap(Stream::of)
-                            .map(StackTraceElement::getClassName))
-                    .contains("io.viewstamp.shaded.io.netty.channel.epoll.EpollIoHandler");
+            // The loop is outside its handler while it runs tasks. The timeout of the test ends this wait.
+            while (Thread.getAllStackTraces().values().stream()
+                    .flatMap(Stream::of)
+                    .map(StackTraceElement::getClassName)
+                    .noneMatch("io.viewstamp.shaded.io.netty.channel.epoll.EpollIoHandler"::equals)) {
+                Thread.sleep(10);
+            }
             assertThat(Class.forName("io.viewstamp.shaded.io.netty.handler.ssl.OpenSsl")
                             .getMethod("versionString")
                             .invoke(null))

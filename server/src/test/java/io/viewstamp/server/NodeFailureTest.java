@@ -63,17 +63,19 @@ class NodeFailureTest {
 
     @Test
     void backupNamesTheNextPrimary() throws IOException {
-        TestNode primary = cluster.findPrimary();
         Request.Builder probe =
                 Request.newBuilder().setGroupId(cluster.groupId).setLocatePrimary(Empty.getDefaultInstance());
+        Route known = cluster.callUntilSuccess(probe).getRoute();
+        TestNode primary = cluster.findPrimary();
         try (WireConnection connection =
-                WireConnection.openClient(cluster.findBackups().getFirst().port)) {
-            Route known = connection.call(probe).getRoute();
+                WireConnection.openClient(getOtherNodes(primary).getFirst().port)) {
 
             primary.stop();
             waitUntil("a probe names the next primary", () -> {
                 try {
-                    return connection.call(probe).getRoute().getView() > known.getView();
+                    Route route = connection.call(probe).getRoute();
+                    return route.getView() > known.getView()
+                            && getOtherNodes(primary).stream().anyMatch(node -> node.name.equals(route.getPrimary()));
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -81,14 +83,14 @@ class NodeFailureTest {
         }
     }
 
+    private List<TestNode> getOtherNodes(TestNode node) {
+        return cluster.nodes.stream().filter(other -> !other.equals(node)).toList();
+    }
+
     /** Stops another node, so that a quorum needs {@code node}. */
     private void requireInQuorum(TestNode node) {
         cluster.waitUntilNormal(node);
-        cluster.nodes.stream()
-                .filter(other -> !other.equals(node))
-                .findFirst()
-                .orElseThrow()
-                .stop();
+        getOtherNodes(node).getFirst().stop();
         cluster.put("quorum", node.name);
     }
 
@@ -126,12 +128,11 @@ class NodeFailureTest {
     @Test
     void gracefulStopHandsOverThePrimary() {
         cluster.put("key", "value");
-        List<TestNode> backups = cluster.findBackups();
         TestNode node = cluster.findPrimary();
         node.handOverAndStop();
         assertThat(node.reports.get(cluster.groupId).serving()).isFalse();
         assertThat(cluster.get("key")).isEqualTo("value");
-        assertThat(cluster.findPrimary()).isIn(backups);
+        assertThat(cluster.findPrimary()).isIn(getOtherNodes(node));
     }
 
     @Test
@@ -154,17 +155,25 @@ class NodeFailureTest {
     @Test
     void failedReplicaIsRebuiltWhileItsNodeKeepsRunning() throws IOException {
         writeKeys();
-        TestNode node = cluster.findPrimary();
-        try (WireConnection connection = WireConnection.openClient(node.port)) {
-            node.failNextCommand.set(true);
-            Response response = connection.call(cluster.createPut("unknown", "1"));
-            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
-        }
-        waitUntil("the replica has failed", () -> !node.replicaFailures.isEmpty());
-        assertThat(node.replicaFailures)
-                .singleElement()
-                .hasToString("java.lang.IllegalStateException: injected failure");
-        node.replicaFailures.clear();
+        TestNode node;
+        FailureCode code;
+        // The primary can change at any time.
+        do {
+            cluster.nodes.forEach(other -> other.failNextCommand.set(false));
+            node = cluster.findPrimary();
+            try (WireConnection connection = WireConnection.openClient(node.port)) {
+                node.failNextCommand.set(true);
+                code = connection
+                        .call(cluster.createPut(TestNode.FAILING_KEY, "1"))
+                        .getFailure()
+                        .getCode();
+            }
+        } while (code == FailureCode.NOT_PRIMARY);
+        assertThat(code).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+        List<Throwable> failures = node.replicaFailures;
+        waitUntil("the replica has failed", () -> !failures.isEmpty());
+        assertThat(failures).singleElement().hasToString("java.lang.IllegalStateException: injected failure");
+        failures.clear();
         verifyKeys();
         requireInQuorum(node);
         verifyKeys();
@@ -173,8 +182,17 @@ class NodeFailureTest {
 
     @Test
     void nodeWithoutQuorumAnswersParkedRequestsInOrder() throws IOException {
-        TestNode survivor = cluster.findBackups().getFirst();
-        cluster.nodes.stream().filter(node -> !node.equals(survivor)).forEach(TestNode::stop);
+        // In the other order, the two backups could make the survivor their primary.
+        cluster.findBackups().getFirst().stop();
+        TestNode primary = cluster.findPrimary();
+        TestNode survivor = getOtherNodes(primary).stream()
+                .filter(TestNode::isRunning)
+                .findFirst()
+                .orElseThrow();
+        primary.stop();
+        waitUntil(
+                "the survivor does not serve",
+                () -> !survivor.reports.get(cluster.groupId).serving());
         try (WireConnection connection = WireConnection.openClient(survivor.port)) {
             for (int index = 0; index < KEY_COUNT; index++) {
                 connection.sendRequest(cluster.createPut("key", "value"));

@@ -3,7 +3,6 @@ package io.viewstamp.server;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.replication.Replica;
 import io.viewstamp.replication.ReplicaReport;
-import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
@@ -17,6 +16,7 @@ import io.viewstamp.storage.WatermarkStore;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +29,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node with real sockets and files, small thresholds and injectable faults. Each restart is like a reboot. */
 final class TestNode implements NodeObserver {
+    static final String FAILING_KEY = "failing-key";
+
     private static final NodeOptions OPTIONS = new NodeOptions(
             NamespaceOptions.DEFAULT,
             64 * 1024,
@@ -51,6 +53,8 @@ final class TestNode implements NodeObserver {
     final List<String> exitMessages = new CopyOnWriteArrayList<>();
     final AtomicInteger storageFailureCount = new AtomicInteger();
     final AtomicInteger openCount = new AtomicInteger();
+
+    /** Fails the next command that contains {@link #FAILING_KEY}. A primary also logs commands of its own. */
     final AtomicBoolean failNextCommand = new AtomicBoolean();
 
     volatile WeakReference<Replica> lastReplica;
@@ -100,6 +104,10 @@ final class TestNode implements NodeObserver {
         node.start().join();
     }
 
+    boolean isRunning() {
+        return node != null;
+    }
+
     void stop() {
         if (node != null) {
             node.stop().join();
@@ -122,7 +130,9 @@ final class TestNode implements NodeObserver {
 
     @Override
     public void onCommandExecuted(long groupId, long opNumber, byte[] command) {
-        if (!ControlPlane.isCatalogGroup(groupId) && failNextCommand.getAndSet(false)) {
+        if (failNextCommand.get()
+                && new String(command, StandardCharsets.ISO_8859_1).contains(FAILING_KEY)
+                && failNextCommand.getAndSet(false)) {
             throw new IllegalStateException("injected failure");
         }
     }

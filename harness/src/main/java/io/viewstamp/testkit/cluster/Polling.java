@@ -2,6 +2,7 @@ package io.viewstamp.testkit.cluster;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -16,6 +17,20 @@ public final class Polling {
     /** Throws {@link IllegalStateException} with the description on a timeout or an interrupt. */
     public static void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
         waitUntil(() -> description, timeout, condition);
+    }
+
+    /** Repeats {@code assertions} until they throw no {@link AssertionError}. A timeout reports the last one. */
+    public static void waitUntilAsserted(Duration timeout, Runnable assertions) {
+        AtomicReference<String> lastFailure = new AtomicReference<>("");
+        waitUntil(() -> "assertions that failed with " + lastFailure.get(), timeout, () -> {
+            try {
+                assertions.run();
+                return true;
+            } catch (AssertionError e) {
+                lastFailure.set(e.toString());
+                return false;
+            }
+        });
     }
 
     public static void waitUntil(Supplier<String> description, Duration timeout, BooleanSupplier condition) {

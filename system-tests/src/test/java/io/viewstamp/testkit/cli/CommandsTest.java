@@ -141,8 +141,15 @@ class CommandsTest {
     }
 
     @Test
-    void statusHasTheDocumentedFields() throws IOException {
-        JsonNode status = cli.run("status --json --namespace default").getJson();
+    void statusHasTheDocumentedFields() {
+        // A node that replies late is reported as suspect or unreachable for a moment.
+        Polling.waitUntilAsserted(
+                CommandRunner.TIMEOUT,
+                () -> assertDocumentedFields(
+                        cli.run("status --json --namespace default").getJson()));
+    }
+
+    private static void assertDocumentedFields(JsonNode status) {
 
         assertThat(status.get("nodes")).hasSize(5);
         assertThat(status.at("/nodes/0/name").asText()).isEqualTo("n1");

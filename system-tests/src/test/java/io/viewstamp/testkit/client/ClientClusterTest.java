@@ -204,7 +204,8 @@ class ClientClusterTest {
             client.getAdmin().backupNamespace("restored", output, progress -> {});
         }
 
-        client.getAdmin().deleteNamespace("restored");
+        // The deletion waits for the TTL of the session.
+        client.getAdmin().withTimeout(TIMEOUT).deleteNamespace("restored");
         assertThatThrownBy(() -> restored.get("key0")).isInstanceOf(NamespaceNotFoundException.class);
         cluster.getAdmin().restoreNamespace("restored", 3, file, progress -> {});
 

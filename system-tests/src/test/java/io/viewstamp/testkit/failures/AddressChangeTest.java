@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Session;
+import io.viewstamp.client.UnavailableException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.StatusRequest;
@@ -44,8 +45,13 @@ class AddressChangeTest {
 
     private static void waitUntilNormal(LocalCluster cluster, LocalNode reportingNode) {
         Polling.waitUntil("all members to be normal", TIMEOUT, () -> {
-            List<NamespaceStatus> groups = cluster.getStatus(reportingNode, StatusRequest.getDefaultInstance())
-                    .getNamespacesList();
+            List<NamespaceStatus> groups;
+            try {
+                groups = cluster.getStatus(reportingNode, StatusRequest.getDefaultInstance())
+                        .getNamespacesList();
+            } catch (UnavailableException e) {
+                return false;
+            }
             return !groups.isEmpty()
                     && groups.stream()
                             .flatMap(group -> group.getMembersList().stream())
@@ -195,9 +201,15 @@ class AddressChangeTest {
             foreign.start();
             waitUntilNormal(theirs, foreign);
 
-            assertThatThrownBy(
-                            () -> namespace.withTimeout(Duration.ofSeconds(3)).get("key"))
-                    .hasMessageContaining("cluster_id");
+            // Every read must fail, but one whose handshake is late names another cause.
+            Polling.waitUntil(
+                    "a failure that names the cluster_id",
+                    TIMEOUT,
+                    () -> assertThatThrownBy(() ->
+                                    namespace.withTimeout(Duration.ofSeconds(3)).get("key"))
+                            .actual()
+                            .getMessage()
+                            .contains("cluster_id"));
         }
     }
 

@@ -30,10 +30,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,23 @@ class MonitoringTest {
     private static void waitForValue(LocalNode node, String series, double expected) {
         Polling.waitUntil(
                 series + " to be " + expected, TIMEOUT, () -> scrapeSeries(node).get(series) == expected);
+    }
+
+    private static void waitForValueOfPrimary(String namespace, String series, double expected) {
+        Polling.waitUntil(
+                series + " to be " + expected,
+                TIMEOUT,
+                () -> scrapeSeries(cluster.findPrimary(namespace)).get(series) == expected);
+    }
+
+    /** Returns the first page that has all of {@code expectedTexts}. A page omits what its node cannot read in time. */
+    private static String waitForPage(LocalNode node, String path, String... expectedTexts) {
+        AtomicReference<String> page = new AtomicReference<>();
+        Polling.waitUntil(() -> List.of(expectedTexts) + " in " + page.get(), TIMEOUT, () -> {
+            page.set(getPath(node, path).body());
+            return Stream.of(expectedTexts).allMatch(page.get()::contains);
+        });
+        return page.get();
     }
 
     /** Gossip and the replicas detect a fault independently, so one metric does not imply another. */
@@ -208,15 +227,15 @@ class MonitoringTest {
             acquired.await();
             LocalNode node = cluster.getNodes().getLast();
 
-            assertThat(getPath(node, "/namespace?name=default").body())
+            assertThat(waitForPage(node, "/namespace?name=default", "2 shards"))
                     .contains(
                             "&#39;&#62;&#60;img src=x&#62;&#38;{}: 2 shards",
                             "&#60;script&#62;alert(1)&#60;/script&#62;\\u001b<td>owned",
                             "set=%27%3E%3Cimg+src%3Dx%3E%26%7B%7D'")
                     .doesNotContain("<script", "<img", "\u001b");
-            assertThat(getPath(node, "/namespace?name=default&set=%3Cimg%3E").body())
+            assertThat(waitForPage(
+                            node, "/namespace?name=default&set=%3Cimg%3E", "<h2>Elections</h2>", "<h2>Shard sets</h2>"))
                     .contains("&#60;img&#62;")
-                    .contains("<h2>Elections</h2>", "<h2>Shard sets</h2>")
                     .doesNotContain("<img");
             HttpCaller.Reply absent = getPath(node, "/namespace?name=%3Cimg%3E");
             assertThat(absent.status()).isEqualTo(404);
@@ -237,12 +256,8 @@ class MonitoringTest {
                     .toList()
                     .forEach(CompletableFuture::join);
             LocalNode node = cluster.findPrimary("elected");
-            Polling.waitUntil(
-                    "the page",
-                    TIMEOUT,
-                    () -> getPath(node, "/namespace?name=elected").body().contains("<h2>Elections</h2>"));
 
-            assertThat(getPath(node, "/namespace?name=elected").body())
+            assertThat(waitForPage(node, "/namespace?name=elected", "<h2>Elections</h2>"))
                     .containsSubsequence(
                             "&#60;a&#62;",
                             "&#60;first&#62;",
@@ -251,7 +266,7 @@ class MonitoringTest {
                             "x…",
                             "after=e298'")
                     .doesNotContain(">e299<");
-            assertThat(getPath(node, "/namespace?name=elected&after=e298").body())
+            assertThat(waitForPage(node, "/namespace?name=elected&after=e298", "<h2>Elections</h2>"))
                     .contains(">e299<")
                     .doesNotContain(">e298<", "after=");
         }
@@ -283,7 +298,6 @@ class MonitoringTest {
     void reportsUnownedShardsAndStuckWorkers() {
         cluster.getAdmin().createNamespace("sharded", 3);
         Namespace namespace = cluster.getClient().getNamespace("sharded");
-        LocalNode primary = cluster.findPrimary("sharded");
         CompletableFuture<Void> acquired = new CompletableFuture<>();
         CompletableFuture<Void> released = new CompletableFuture<>();
         try (Session session = namespace.openSession(Duration.ofSeconds(30))) {
@@ -300,12 +314,12 @@ class MonitoringTest {
                 }
             });
             acquired.join();
-            waitForValue(primary, "viewstamp_shards", 5);
-            waitForValue(primary, "viewstamp_shards_unowned", 4);
+            waitForValueOfPrimary("sharded", "viewstamp_shards", 5);
+            waitForValueOfPrimary("sharded", "viewstamp_shards_unowned", 4);
             namespace.getShardSetAdmin("loads").drainWorker("worker");
-            waitForValue(primary, "viewstamp_shard_members_stuck", 1);
+            waitForValueOfPrimary("sharded", "viewstamp_shard_members_stuck", 1);
             released.complete(null);
-            waitForValue(primary, "viewstamp_shard_members_stuck", 0);
+            waitForValueOfPrimary("sharded", "viewstamp_shard_members_stuck", 0);
         }
     }
 
@@ -323,7 +337,7 @@ class MonitoringTest {
         waitForReadiness(survivor, 200);
         waitForPositiveValue(survivor, "viewstamp_view_changes_total");
         waitForPositiveValue(survivor, "viewstamp_groups_degraded");
-        assertThat(getPath(survivor, "/").body()).contains("Node " + first.getName() + " is dead", "degraded");
+        waitForPage(survivor, "/", "Node " + first.getName() + " is dead", "degraded");
 
         second.kill();
         waitForValue(survivor, "viewstamp_primaries", 0);
@@ -331,8 +345,7 @@ class MonitoringTest {
         assertThat(getPath(survivor, "/live").status()).isEqualTo(200);
         waitForPositiveValue(survivor, "viewstamp_groups_not_serving");
         waitForPositiveValue(survivor, "viewstamp_groups_without_majority");
-        assertThat(getPath(survivor, "/").body())
-                .contains("not ready: its replica of", "Not serving:", "force-recover");
+        waitForPage(survivor, "/", "not ready: its replica of", "Not serving:", "force-recover");
 
         first.deleteRuntimeDirectory();
         first.start();

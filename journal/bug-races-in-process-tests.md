@@ -1,0 +1,19 @@
+# Races in tests with real processes or clocks
+
+**Found by** a developer (a model), by reading after [a failure in CI](bug-top-test-race.md). None was seen to fail. The product is unchanged.
+
+| Test | Race | Now |
+|---|---|---|
+| `NodeFailureTest`, parked requests | If the primary stopped first, the survivor could become the primary and answer `OUTCOME_UNKNOWN` | A backup stops first |
+| `NodeFailureTest`, failed replica | The primary could change, or a command of its own could trigger the fault | Only the test's key triggers it; `NOT_PRIMARY` is retried |
+| `NodeFailureTest`, next primary and handover | Two look-ups could see different primaries | One look-up; the probe must also name another node |
+| `ShadedClientTest` | One stack sample misses the epoll handler while its loop runs tasks | Samples until it is seen |
+| `MonitoringTest` | Single samples of pages, and metrics of an assumed primary | Waits for the page, and asks the present primary |
+| `CommandsTest`, fields of `status` | A late node is suspect for a moment | Waits for one status with all fields |
+| `AddressChangeTest` | A late status or handshake ended the test | Every read must fail, and one must name the cluster id |
+| `ResourceFailureTest`, large listing | The listing could end before the first write | Every listing must be consistent, and one must overlap a write |
+| `ClientClusterTest`, restore | A deletion that waits for 20 s had a timeout of 30 s | 2 minutes |
+| `ShardsTest`, partitioned worker | A shell had 450 ms to release its shard | A TTL of 10 s instead of 3 s |
+| `ViewstampClusterTest`, cut-off leader | A session of 2 s could expire before the fault | 8 s |
+
+`ElectTest` and `ExampleWorkersTest` keep their TTL of 3 s, because the time that it leaves the watchdog is what they check. A stall of about half a second can still fail them.
