@@ -8,15 +8,20 @@ import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one election or shard, which {@link Elections} changes. */
 final class Election {
     private static final int SUMMARY_CANDIDATE_COUNT = 10;
     private static final int SUMMARY_VALUE_BYTES = 128;
+    private static final SequencedMap<Session, ByteString> NO_CANDIDATES =
+            Collections.unmodifiableSequencedMap(new LinkedHashMap<>());
 
     final String name;
 
@@ -27,7 +32,7 @@ final class Election {
     final int shardIndex;
 
     /** The waiting sessions and their values, in the order of their campaigns; always empty for a shard. */
-    final LinkedHashMap<Session, ByteString> candidates = new LinkedHashMap<>();
+    SequencedMap<Session, ByteString> candidates = NO_CANDIDATES;
 
     @Nullable
     Session leader;
@@ -50,6 +55,23 @@ final class Election {
         this.name = name;
         this.shardSet = shardSet;
         this.shardIndex = shardIndex;
+    }
+
+    /** An election without candidates has no map of its own, which would be a third of its heap. */
+    void addCandidate(Session session, ByteString value) {
+        if (candidates.isEmpty()) {
+            candidates = new LinkedHashMap<>();
+        }
+        candidates.put(session, value);
+    }
+
+    /** Returns the candidate's value. */
+    ByteString removeCandidate(Session session) {
+        ByteString value = Objects.requireNonNull(candidates.remove(session));
+        if (candidates.isEmpty()) {
+            candidates = NO_CANDIDATES;
+        }
+        return value;
     }
 
     boolean isFree() {

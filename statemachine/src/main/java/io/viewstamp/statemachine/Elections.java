@@ -14,6 +14,7 @@ import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
 import io.viewstamp.statemachine.format.HoldState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -229,9 +230,10 @@ final class Elections {
     }
 
     private void grantToFirstCandidate(Election election, long token) {
-        Map.Entry<Session, ByteString> first = requireNonNull(election.candidates.pollFirstEntry());
-        budget.addBytes(-first.getValue().size());
-        grant(election, first.getKey(), first.getValue(), token);
+        Session first = election.candidates.sequencedKeySet().getFirst();
+        ByteString value = election.removeCandidate(first);
+        budget.addBytes(-value.size());
+        grant(election, first, value, token);
     }
 
     void grant(Election election, Session session, ByteString value, long token) {
@@ -245,7 +247,7 @@ final class Elections {
                 ? 0
                 : election.shardSet.getMemberValue(session).size();
         setLeaderValue(election, value);
-        session.elections.put(election.name, election);
+        session.addElection(election);
     }
 
     void requestRelease(Election election, ShardReleaseReason reason) {
@@ -268,7 +270,7 @@ final class Elections {
             endGrant(election);
         } else {
             session.elections.remove(election.name);
-            budget.addBytes(-requireNonNull(election.candidates.remove(session)).size());
+            budget.addBytes(-election.removeCandidate(session).size());
         }
         budget.addBytes(-ElectionBudget.getEntryBytes(election.name, ByteString.EMPTY));
         dirtyElections.add(election);
@@ -317,8 +319,8 @@ final class Elections {
     }
 
     private void addCandidate(Election election, Session session, ByteString value) {
-        election.candidates.put(session, value);
-        session.elections.put(election.name, election);
+        election.addCandidate(session, value);
+        session.addElection(election);
         budget.addBytes(ElectionBudget.getEntryBytes(election.name, value));
     }
 
@@ -346,15 +348,17 @@ final class Elections {
                     .setId(hold.id)
                     .setDurationMillis(hold.durationMillis)
                     .setCoversAllElections(hold.coversAllElections)));
-            capturedElections.forEach(election -> header.addElections(election.encodeState()));
+            capturedElections.forEach(
+                    election -> header.addElections(election.encodeState().toByteString()));
         };
     }
 
-    void restoreState(SnapshotHeader header, SessionTable sessions) {
+    void restoreState(SnapshotHeader header, SessionTable sessions) throws IOException {
         for (HoldState state : header.getHoldsList()) {
             addHold(new Hold(state.getId(), state.getDurationMillis(), state.getCoversAllElections()));
         }
-        for (ElectionState state : header.getElectionsList()) {
+        for (ByteString encoded : header.getElectionsList()) {
+            ElectionState state = ElectionState.parseFrom(encoded);
             Election election = addPlainElection(state.getName());
             for (CandidateState candidate : state.getCandidatesList()) {
                 addCandidate(election, sessions.getSession(candidate.getSessionId(), 0), candidate.getValue());
@@ -363,6 +367,7 @@ final class Elections {
                 grantToFirstCandidate(election, state.getToken());
             }
             restoreHold(election, state);
+            effects.clear();
         }
     }
 

@@ -21,7 +21,7 @@ final class HeapSizes {
     static final int CLIENT_BYTES = 320;
     private static final int ARRAY_HEADER_BYTES = 16;
     private static final int TREE_SLOT_BYTES = 16;
-    private static final int SESSION_INDEX_BYTES = 128;
+    static final int SESSION_INDEX_BYTES = 128;
 
     /** Kept free for the indexes of the history, so that a full node can delete all its keys in one revision. */
     private static final int DELETION_BYTES = 32;
@@ -39,7 +39,8 @@ final class HeapSizes {
                         state.elections.getElectionCount(),
                         state.shardSets.getShardSetCount())
                 + (long) state.clients.getClientCount() * CLIENT_BYTES
-                + state.clients.getResultBytes();
+                + state.clients.getResultBytes()
+                - state.heapDiscount.getBytes();
     }
 
     /** @param budgetBytes as the {@link ElectionBudget} counts them */

@@ -45,6 +45,7 @@ final class KeyStore {
     private long committedStoredBytes;
 
     private long heapBytes;
+    private int ephemeralKeyCount;
     private int pendingChangeCount;
 
     /** Returns the current records, which stay unchanged until {@link #releaseSnapshot}. */
@@ -181,6 +182,10 @@ final class KeyStore {
         updateIndexes(record, null);
     }
 
+    int getEphemeralKeyCount() {
+        return ephemeralKeyCount;
+    }
+
     private void updateIndexes(byte @Nullable [] removed, byte @Nullable [] added) {
         if (removed != null) {
             storedBytes -= removed.length;
@@ -188,6 +193,7 @@ final class KeyStore {
             heapBytes -= HeapSizes.estimateRecord(removed);
             long sessionId = Records.getSessionId(removed);
             if (sessionId != 0) {
+                ephemeralKeyCount--;
                 queues.removeEphemeralRecord(removed);
                 lockKeys.removeEphemeralRecord(removed);
                 TreeSet<ByteString> keys = sessionKeys.get(sessionId);
@@ -203,6 +209,7 @@ final class KeyStore {
             heapBytes += HeapSizes.estimateRecord(added);
             long sessionId = Records.getSessionId(added);
             if (sessionId != 0) {
+                ephemeralKeyCount++;
                 queues.addEphemeralRecord(added);
                 lockKeys.addEphemeralRecord(added);
                 sessionKeys

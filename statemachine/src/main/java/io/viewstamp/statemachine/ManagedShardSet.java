@@ -9,10 +9,10 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSummary;
-import io.viewstamp.statemachine.format.ManagedSetState;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.ShardSetState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -318,13 +318,13 @@ final class ManagedShardSet extends ShardSet {
 
     @Override
     Supplier<ShardSetState> captureState() {
-        ManagedSetState managedState = ShardSetCodec.encodeState(this);
+        ByteString managedState = ShardSetCodec.encodeState(this).toByteString();
         Supplier<ShardSetState.Builder> capturedElections = captureElections();
         return () -> capturedElections.get().setManaged(managedState).build();
     }
 
     @Override
-    void restoreState(ShardSetState state, SessionTable sessions) {
+    void restoreState(ShardSetState state, SessionTable sessions) throws IOException {
         ShardSetCodec.restoreState(this, state, sessions);
     }
 }

@@ -46,7 +46,8 @@ final class NamespaceSnapshot implements Snapshot {
         SnapshotHeader.Builder builder = SnapshotHeader.newBuilder()
                 .setLifecycle(state.lifecycle)
                 .setSettings(state.settings)
-                .setQuotaBytes(state.quotaBytes);
+                .setQuotaBytes(state.quotaBytes)
+                .setHeapDiscountBytes(state.heapDiscount.captureState());
         headerEncoder = state.sessions
                 .captureState()
                 .andThen(state.keys.deletions.captureState())
@@ -103,7 +104,7 @@ final class NamespaceSnapshot implements Snapshot {
     static NamespaceState readState(InputStream input, SnapshotMeter meter) throws IOException {
         CodedInputStream decoder = CodedInputStream.newInstance(input, BUFFER_BYTES);
         int version = readVersion(decoder);
-        NamespaceState state = restoreHeader(readHeader(decoder, meter), version);
+        NamespaceState state = restoreHeader(readHeader(decoder, meter, version), version);
         long revision = decoder.readInt64();
         state.keys.setRevisions(revision, decoder.readInt64());
         state.keys.loadSorted(readCurrentRecords(decoder, meter));
@@ -114,8 +115,8 @@ final class NamespaceSnapshot implements Snapshot {
     /** Passes the same sizes to {@code meter} as {@link #readState}, and keeps nothing. It does not validate the snapshot. */
     static void measureState(InputStream input, SnapshotMeter meter) throws IOException {
         CodedInputStream decoder = CodedInputStream.newInstance(input, BUFFER_BYTES);
-        decoder.skipRawBytes(2 * Integer.BYTES); // The magic number and the version.
-        readHeaderFields(decoder, meter, null);
+        decoder.skipRawBytes(Integer.BYTES); // The magic number.
+        readHeaderFields(decoder, meter, decoder.readFixed32(), null);
         decoder.readInt64();
         decoder.readInt64();
         for (int remaining = decoder.readInt32(); remaining > 0; remaining--) {
@@ -140,15 +141,18 @@ final class NamespaceSnapshot implements Snapshot {
         return version;
     }
 
-    private static SnapshotHeader readHeader(CodedInputStream decoder, SnapshotMeter meter) throws IOException {
+    private static SnapshotHeader readHeader(CodedInputStream decoder, SnapshotMeter meter, int version)
+            throws IOException {
         SnapshotHeader.Builder header = SnapshotHeader.newBuilder();
-        readHeaderFields(decoder, meter, header);
+        readHeaderFields(decoder, meter, version, header);
         return header.build();
     }
 
     /** Measures each element of the header before it is added to {@code header}. */
     private static void readHeaderFields(
-            CodedInputStream decoder, SnapshotMeter meter, SnapshotHeader.@Nullable Builder header) throws IOException {
+            CodedInputStream decoder, SnapshotMeter meter, int version, SnapshotHeader.@Nullable Builder header)
+            throws IOException {
+        long discountBytes = 0;
         int outerLimit = decoder.pushLimit(decoder.readRawVarint32());
         for (int tag = decoder.readTag(); tag != 0; tag = decoder.readTag()) {
             UnknownFieldSet.Builder builder = UnknownFieldSet.newBuilder();
@@ -160,11 +164,16 @@ final class NamespaceSnapshot implements Snapshot {
             for (ByteString element : field.getField(fieldNumber).getLengthDelimitedList()) {
                 meter.addHeaderElement(fieldNumber, element);
             }
+            for (long value : field.getField(SnapshotHeader.HEAP_DISCOUNT_BYTES_FIELD_NUMBER)
+                    .getVarintList()) {
+                discountBytes = value;
+            }
             if (header != null) {
                 header.mergeFrom(field.toByteString());
             }
         }
         decoder.popLimit(outerLimit);
+        meter.limitDiscount(HeapDiscount.getRestoredLimitBytes(version, discountBytes));
     }
 
     private static NamespaceState restoreHeader(SnapshotHeader header, int featureLevel) throws IOException {
@@ -176,6 +185,7 @@ final class NamespaceSnapshot implements Snapshot {
         state.lifecycle = header.getLifecycle();
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
+        state.heapDiscount.restoreState(header.getHeapDiscountBytes());
         try {
             state.keys.deletions.restoreState(header);
             state.sessions.restoreState(header);
@@ -242,7 +252,7 @@ final class NamespaceSnapshot implements Snapshot {
 
     private static byte[] readCurrentRecord(CodedInputStream decoder, SnapshotMeter meter) throws IOException {
         byte[] record = readRecord(decoder);
-        meter.addBytes(HeapSizes.estimateRecord(record));
+        meter.addRecord(record);
         return record;
     }
 

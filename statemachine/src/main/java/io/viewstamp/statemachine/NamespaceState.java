@@ -40,6 +40,7 @@ final class NamespaceState {
     final Elections elections = new Elections(effects);
     final ShardSets shardSets = new ShardSets(effects, elections);
     final ClientTable clients = new ClientTable();
+    final HeapDiscount heapDiscount = new HeapDiscount(this);
     NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
     Settings settings = Settings.getDefaultInstance();
     long quotaBytes;
@@ -117,6 +118,9 @@ final class NamespaceState {
      */
     Response apply(long opNumber, LogEntry entry, WorkBudget stepBudget) {
         budget = stepBudget;
+        if (!isSuspended) {
+            heapDiscount.updateLimit();
+        }
         isSuspended = false;
         effects.clear();
         if (entry.hasWrite()) {
@@ -141,6 +145,7 @@ final class NamespaceState {
     /** As {@link #apply}, in one step. Returns null if the key has changed; the response is then a {@link KeyWriteResponse}. */
     @Nullable
     Response applyKeyWrite(KeyWrite write) {
+        heapDiscount.updateLimit();
         effects.clear();
         try {
             checkActive();

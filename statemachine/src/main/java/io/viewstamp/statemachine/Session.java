@@ -1,6 +1,8 @@
 package io.viewstamp.statemachine;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The replicated state of one session. Its deadline is not replicated; see {@link SessionTimers}. */
@@ -12,9 +14,9 @@ final class Session {
     final long ttlMillis;
 
     /** By name, the elections and shards in which the session leads or waits. */
-    final TreeMap<String, Election> elections = new TreeMap<>();
+    NavigableMap<String, Election> elections = Collections.emptyNavigableMap();
 
-    final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
+    NavigableMap<String, ShardSet> shardSets = Collections.emptyNavigableMap();
 
     /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
     long idleSinceMillis = NOT_IDLE;
@@ -28,6 +30,21 @@ final class Session {
         this.id = id;
         this.generation = generation;
         this.ttlMillis = ttlMillis;
+    }
+
+    /** Most sessions need neither map, and two empty ones would be a third of their heap. */
+    void addElection(Election election) {
+        if (elections.isEmpty()) {
+            elections = new TreeMap<>();
+        }
+        elections.put(election.name, election);
+    }
+
+    void addShardSet(ShardSet shardSet) {
+        if (shardSets.isEmpty()) {
+            shardSets = new TreeMap<>();
+        }
+        shardSets.put(shardSet.name, shardSet);
     }
 
     List<Election> getOwnedShards(ShardSet shardSet) {

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.format.ShardSetState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -70,7 +71,7 @@ abstract sealed class ShardSet permits LevelOneShardSet, ManagedShardSet {
     /** Copies what may change, and returns the task that encodes the copy on any thread. */
     abstract Supplier<ShardSetState> captureState();
 
-    abstract void restoreState(ShardSetState state, SessionTable sessions);
+    abstract void restoreState(ShardSetState state, SessionTable sessions) throws IOException;
 
     /** Frees the names and the heap of a set that is idle. */
     void drop() {
@@ -108,7 +109,7 @@ abstract sealed class ShardSet permits LevelOneShardSet, ManagedShardSet {
     }
 
     final void registerMember(Session session, ByteString value) {
-        session.shardSets.put(name, this);
+        session.addShardSet(this);
         accountForValue(value, 1);
     }
 

@@ -6,6 +6,7 @@ import io.viewstamp.statemachine.format.ShardMemberState;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.ShardState;
 import io.viewstamp.statemachine.format.WorkerState;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a {@link ManagedShardSet} to and from its part of a snapshot. Counts and rankings are rebuilt. */
@@ -73,8 +74,8 @@ final class ShardSetCodec {
      *
      * @throws RuntimeException if {@code state} contradicts itself
      */
-    static void restoreState(ManagedShardSet shardSet, ShardSetState state, SessionTable sessions) {
-        ManagedSetState managed = state.getManaged();
+    static void restoreState(ManagedShardSet shardSet, ShardSetState state, SessionTable sessions) throws IOException {
+        ManagedSetState managed = ManagedSetState.parseFrom(state.getManaged());
         RequestValidator.checkBounds("election count", state.getShardsCount(), 1, Limits.MAX_SHARD_COUNT);
         RequestValidator.checkBounds("shard_count", managed.getShardCount(), 1, state.getShardsCount());
         shardSet.assignment.resize(managed.getShardCount());

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
@@ -7,6 +8,7 @@ import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
+import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -246,16 +248,18 @@ final class ShardSets {
                 shardSets.values().stream().map(ShardSet::captureState).toList();
         return header -> {
             header.setLastTimerId(lastTimerId).setLastIncarnation(lastIncarnation);
-            captured.forEach(shardSet -> header.addShardSets(shardSet.get()));
+            captured.forEach(shardSet -> header.addShardSets(shardSet.get().toByteString()));
         };
     }
 
     /** Follows the restoration of the holds and, at feature level 2, {@link #enableManagedSets}. */
-    void restoreState(SnapshotHeader header, SessionTable sessions) {
+    void restoreState(SnapshotHeader header, SessionTable sessions) throws IOException {
         timers.lastId = header.getLastTimerId();
         incarnations.lastNumber = header.getLastIncarnation();
-        for (ShardSetState state : header.getShardSetsList()) {
+        for (ByteString encoded : header.getShardSetsList()) {
+            ShardSetState state = ShardSetState.parseFrom(encoded);
             addShardSet(state.getName(), state.getShardsCount()).restoreState(state, sessions);
+            effects.clear();
         }
     }
 }

@@ -182,7 +182,7 @@ final class WriteAdmission {
             case IMPORT_KEYS, PROCLAIM -> command.getSerializedSize();
             case OPEN_SESSION -> HeapSizes.SESSION_BYTES;
             case CAMPAIGN ->
-                HeapSizes.estimateElections(
+                estimateElections(
                         ElectionBudget.getEntryBytes(
                                 command.getCampaign().getElection(),
                                 command.getCampaign().getValue()),
@@ -194,6 +194,14 @@ final class WriteAdmission {
         };
     }
 
+    /** A primary of release 0.2.0 admits by its own estimate, and the backups must accept what it logs. */
+    private long estimateElections(long budgetBytes, long electionCount, long shardSetCount) {
+        return HeapSizes.estimateElections(budgetBytes, electionCount, shardSetCount)
+                - (state.featureLevel == 2
+                        ? HeapDiscount.computeForElections(budgetBytes, electionCount, shardSetCount)
+                        : 0);
+    }
+
     /** Every shard may come to hold the value of the joining member. */
     private long estimateGrowth(JoinShardSetRequest join) {
         ShardSet existing = state.shardSets.findShardSet(join.getShardSet());
@@ -203,7 +211,7 @@ final class WriteAdmission {
         long shardBytes = existing == null
                 ? shardCount * entryBytes
                 : existing.computeAddedBytes(shardCount, join.getValue().size());
-        return HeapSizes.estimateElections(
+        return estimateElections(
                 shardBytes + entryBytes + ElectionBudget.getEntryBytes(join.getInstanceId(), join.getValue()),
                 shardCount - existingCount,
                 existing == null ? 1 : 0);
@@ -213,7 +221,7 @@ final class WriteAdmission {
         ShardSet existing = state.shardSets.findShardSet(request.getShardSet());
         return existing == null || request.getResize() <= existing.elections.size()
                 ? 0
-                : HeapSizes.estimateElections(
+                : estimateElections(
                         existing.computeAddedBytes(request.getResize(), 0),
                         request.getResize() - existing.elections.size(),
                         0);

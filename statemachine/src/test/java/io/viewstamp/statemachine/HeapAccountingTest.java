@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.FeatureLevel;
+import java.io.ByteArrayInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +25,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HeapAccountingTest {
     /** The memory plan's allowance for wrong estimates. */
     private static final double MAX_ERROR_FACTOR = 1.05;
+
+    /** Nodes have compact object headers, and this JVM has not. Shards and elections then measure 0.86 to 0.88 times as much. */
+    private static final double COMPACT_HEADER_FACTOR = 0.9;
 
     private static final long MIN_MEASURED_BYTES = 8L << 20;
 
@@ -94,6 +99,80 @@ class HeapAccountingTest {
         long idleBytes = measureHeapBytes();
         long checkpointBytes = measureHeapBytesDuringCheckpoint(group.primary) - idleBytes;
         assertCovered(group, idleBytes - emptyBytes + 2 * checkpointBytes);
+    }
+
+    /** The kinds of state with which release 0.2.0 can reach its limit. */
+    static Stream<Named<Consumer<TestGroup>>> listLoadsOfEarlierRelease() {
+        return Stream.concat(
+                listLoads()
+                        .filter(load -> List.of("ephemeral keys of one session", "sessions", "elections", "candidates")
+                                .contains(load.getName())),
+                Stream.of(Named.of("shards", group -> {
+                    long sessionId = group.openSession(60_000);
+                    repeatAction(100, index -> group.execute(Requests.joinShardSet("s" + index, 300, sessionId)));
+                    group.advanceTime(10_000);
+                })));
+    }
+
+    private static TestGroup createGroupAtLevelTwo() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 2;
+        group.execute(Requests.activate(1, 0, 0));
+        return group;
+    }
+
+    private static void raiseFeatureLevel(TestGroup group) {
+        group.supportedFeatureLevel = FeatureLevel.CURRENT;
+        group.advanceTime(1000);
+        assertThat(group.backup.getInfo().getFeatureLevel()).isEqualTo(FeatureLevel.CURRENT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLoadsOfEarlierRelease")
+    void estimateOfEarlierReleaseCoversItsStateAfterTheUpgrade(Consumer<TestGroup> load) throws IOException {
+        TestGroup group = createGroupAtLevelTwo();
+        long emptyBytes = measureHeapBytes();
+        load.accept(group);
+        long stateBytes = group.primary.getStateBytes();
+        assertSnapshotHasSameEstimate(group);
+        raiseFeatureLevel(group);
+
+        long idleBytes = measureHeapBytes();
+        long checkpointBytes = measureHeapBytesDuringCheckpoint(group.primary) - idleBytes;
+        assertCovered(group, (long) ((idleBytes - emptyBytes + 2 * checkpointBytes) * COMPACT_HEADER_FACTOR));
+        assertThat(group.primary.getStateBytes()).isEqualTo(stateBytes);
+        assertSnapshotHasSameEstimate(group);
+    }
+
+    @Test
+    void stateFromAfterTheUpgradeCountsInFull() throws IOException {
+        TestGroup group = createGroupAtLevelTwo();
+        long emptyBytes = group.primary.getStateBytes();
+        repeatAction(10_000, _ -> group.openSession(60_000));
+        raiseFeatureLevel(group);
+        repeatAction(10_000, _ -> group.openSession(60_000));
+        assertThat(group.primary.getStateBytes() - emptyBytes).isEqualTo(10_000 * (320 + HeapSizes.SESSION_BYTES));
+        assertSnapshotHasSameEstimate(group);
+
+        group.advanceTime(120_000);
+        assertThat(group.backup.getInfo().getSessionCount()).isZero();
+        repeatAction(10_000, _ -> group.openSession(60_000));
+        assertThat(group.backup.getStateBytes() - emptyBytes).isEqualTo(10_000 * HeapSizes.SESSION_BYTES);
+    }
+
+    private static void assertSnapshotHasSameEstimate(TestGroup group) throws IOException {
+        group.restoreBackup();
+        assertThat(group.backup.getStateBytes()).isEqualTo(group.primary.getStateBytes());
+        Snapshot snapshot = group.primary.takeSnapshot();
+        long[] meteredBytes = {0};
+        NamespaceService.measureSnapshot(new ByteArrayInputStream(TestGroup.serializeSnapshot(snapshot)), bytes -> {
+            meteredBytes[0] = bytes;
+            return true;
+        });
+        snapshot.release();
+        long expectedBytes = group.primary.getStateBytes() + group.primary.getHistoryBytes();
+        // The meter reports in steps of a 64th.
+        assertThat(meteredBytes[0]).isBetween(expectedBytes * 97 / 100, expectedBytes * 101 / 100);
     }
 
     @Test

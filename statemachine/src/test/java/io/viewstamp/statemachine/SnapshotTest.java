@@ -13,6 +13,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.statemachine.format.CandidateState;
+import io.viewstamp.statemachine.format.ElectionState;
+import io.viewstamp.statemachine.format.ManagedSetState;
+import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -20,7 +24,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest {
@@ -94,23 +98,36 @@ class SnapshotTest {
         new TestFleet(group, "loads", 2).start(2);
         assertHeaderRefused(
                 "contradict",
-                header -> header.addElectionsBuilder()
+                header -> header.addElections(ElectionState.newBuilder()
                         .setName("leader")
-                        .addCandidatesBuilder()
-                        .setSessionId(7));
+                        .addCandidates(CandidateState.newBuilder().setSessionId(7))
+                        .build()
+                        .toByteString()));
         assertHeaderRefused(
                 "contradict",
-                header -> header.addElectionsBuilder().setName("leader").setToken(1));
-        assertHeaderRefused(
-                "contradict",
-                header -> header.getShardSetsBuilder(0).getShardsBuilder(0).clearCandidates());
-        assertHeaderRefused(
-                "worker_id=",
-                header -> header.getShardSetsBuilder(0).getManagedBuilder().removeWorkers(0));
+                header -> header.addElections(ElectionState.newBuilder()
+                        .setName("leader")
+                        .setToken(1)
+                        .build()
+                        .toByteString()));
+        assertHeaderRefused("contradict", header -> {
+            ShardSetState.Builder set = ShardSetState.parseFrom(header.getShardSets(0)).toBuilder();
+            set.getShardsBuilder(0).clearCandidates();
+            header.setShardSets(0, set.build().toByteString());
+        });
+        assertHeaderRefused("worker_id=", header -> {
+            ShardSetState.Builder set = ShardSetState.parseFrom(header.getShardSets(0)).toBuilder();
+            set.setManaged(ManagedSetState.parseFrom(set.getManaged()).toBuilder()
+                    .removeWorkers(0)
+                    .build()
+                    .toByteString());
+            header.setShardSets(0, set.build().toByteString());
+        });
         assertHeaderRefused("lifecycle=9", header -> header.setLifecycleValue(9));
     }
 
-    private void assertHeaderRefused(String expectedText, Consumer<SnapshotHeader.Builder> damage) throws IOException {
+    private void assertHeaderRefused(String expectedText, ThrowingConsumer<SnapshotHeader.Builder> damage)
+            throws IOException {
         byte[] valid = TestGroup.serializeSnapshot(group.primary.takeSnapshot());
         int headerOffset = 2 * Integer.BYTES;
         InputStream rest = new ByteArrayInputStream(valid, headerOffset, valid.length - headerOffset);

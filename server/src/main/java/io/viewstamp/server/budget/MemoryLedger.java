@@ -212,8 +212,7 @@ public final class MemoryLedger {
     public synchronized boolean tryReserveCheckpoint(long groupId, long bytes, long keptBytes, long nowNanos) {
         ReplicaAccount account = accounts.get(groupId);
         long otherBytes = Math.max(0, unmeasuredBytes - (account == null ? 0 : account.unmeasuredBytes));
-        long historyBytes = plan.usage().historyBytes();
-        long freeBytes = Math.min(plan.getFreeStateBytes(), plan.getFreeCatchUpBytes() - historyBytes);
+        long freeBytes = plan.getFreeCatchUpBytes() - plan.usage().historyBytes();
         return tryReserve(groupId, bytes, freeBytes - keptBytes - otherBytes, nowNanos);
     }
 

@@ -12,13 +12,16 @@ import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.CompactRequest;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.OpenSessionRequest;
+import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
@@ -26,18 +29,22 @@ import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.replication.ProtocolEvent;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.testsupport.ExpectedFailure;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose group outgrows them, and requests whose effects are far larger than they are. */
@@ -501,6 +508,92 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThat(client.becomeLeader().isLeader()).isTrue();
         cluster.getNode(backups.getFirst()).restartEmpty();
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+    }
+
+    enum StateKind {
+        SHARDS,
+        ELECTIONS,
+        SESSIONS,
+        EPHEMERAL_KEYS
+    }
+
+    /** Adds state that release 0.2.0 counted as 78 to 80% of {@link #HEAP_BYTES}. */
+    private void fillAsEarlierRelease(StateKind kind) {
+        long sessionId = client.await(client.namespace.openSessionAsync(Duration.ofSeconds(60)))
+                .getId();
+        SessionRef session = SessionRef.newBuilder().setSessionId(sessionId).build();
+        int commandCount = switch (kind) {
+            case SHARDS -> 4;
+            case ELECTIONS -> 16_500;
+            case SESSIONS -> 20_300;
+            case EPHEMERAL_KEYS -> 35_300;
+        };
+        IntFunction<Command.Builder> createCommand = index -> switch (kind) {
+            case SHARDS ->
+                Command.newBuilder()
+                        .setJoinShardSet(JoinShardSetRequest.newBuilder()
+                                .setShardSet("s" + index)
+                                .setShardCount(4200)
+                                .setSession(session));
+            case ELECTIONS ->
+                Command.newBuilder()
+                        .setCampaign(CampaignRequest.newBuilder()
+                                .setElection("e" + index)
+                                .setSession(session));
+            case SESSIONS ->
+                Command.newBuilder()
+                        .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(3_600_000));
+            case EPHEMERAL_KEYS ->
+                Command.newBuilder()
+                        .setPut(PutRequest.newBuilder()
+                                .setKey(ByteString.copyFromUtf8("k" + index))
+                                .setSessionId(sessionId));
+        };
+        for (int first = 0; first < commandCount; first += 100) {
+            IntStream.range(first, Math.min(first + 100, commandCount))
+                    .mapToObj(index -> client.namespace
+                            .getRaw()
+                            .execute(createCommand.apply(index).build()))
+                    .toList()
+                    .forEach(client::await);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void nodesThatAnEarlierReleaseFilledAreUpgradedWithTheSameHeap(StateKind kind) {
+        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        String value = VALUE.substring(19_000);
+        client.put("probe", value);
+        fillAsEarlierRelease(kind);
+        client.await(client.namespace
+                .getRaw()
+                .execute(Command.newBuilder()
+                        .setCompact(CompactRequest.newBuilder().setRevision(client.put("probe", value)))
+                        .build()));
+
+        for (String name : cluster.getNodeNames()) {
+            ScriptedNode node = cluster.getNode(name);
+            node.kill();
+            client.startCalls(50, 10, _ -> client.namespace.putAsync("probe", value))
+                    .forEach(client::await);
+            node.setLimits(LIMITS);
+            node.setFeatureLevel(FeatureLevel.CURRENT);
+            node.start();
+            cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+            client.startCalls(50, 10, _ -> client.namespace.putAsync("probe", value))
+                    .forEach(client::await);
+        }
+        cluster.waitUntil(
+                "the feature level has risen",
+                () -> client.await(client.namespace.getInfoAsync()).getFeatureLevel() == FeatureLevel.CURRENT);
+        cluster.getNode("n1").restartEmpty();
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+
+        client.startCalls(500, 10, _ -> client.namespace.putAsync("probe", value))
+                .forEach(client::await);
+        assertThat(getUsedBytes("n1", "memory_bytes")).isBetween(HEAP_BYTES * 78 / 100, HEAP_BYTES * 80 / 100);
+        assertThat(client.becomeLeader().isLeader()).isTrue();
     }
 
     @Test
