@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.LeaderInfo;
 import io.viewstamp.protocol.ReplacedMembership;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The streams of an election's leader and of a session's grants. One that was behind resumes with the latest state. */
 final class ElectionStreams {
+    /** A node closes a connection whose frame holds most of its send buffers for long. */
+    private static final int GRANT_PAGE_BYTES = 1 << 20;
+
     private final NamespaceState state;
     private final Subscriptions<String, LeaderStream> leaderStreams = new Subscriptions<>();
     private final Subscriptions<Long, GrantStream> grantStreams = new Subscriptions<>();
@@ -58,6 +62,8 @@ final class ElectionStreams {
             for (GrantStream stream : grantStreams.getStreams(sessionId)) {
                 if (stream.checkReady()) {
                     stream.send(Response.newBuilder().setWatchGrants(update));
+                } else {
+                    stream.hasMissedChange = true;
                 }
             }
         });
@@ -115,6 +121,12 @@ final class ElectionStreams {
     private final class GrantStream extends ResponseStream {
         private final SessionRef reference;
 
+        /** The first election of the next page; empty unless a list of the grants is incomplete. */
+        private String nextElection = "";
+
+        /** A grant has changed since the first page, so the list must be sent again after its last. */
+        private boolean hasMissedChange;
+
         GrantStream(Request request, Caller caller) {
             super(caller, request.getId());
             this.reference = request.getWatchGrants().getSession();
@@ -135,12 +147,22 @@ final class ElectionStreams {
         void catchUp() {
             Session session = state.sessions.getSession(reference);
             GrantsUpdate.Builder update = listReplacedMemberships(session);
-            for (Election election : session.elections.values()) {
+            hasMissedChange &= !nextElection.isEmpty();
+            Iterable<Election> remaining = session.elections.tailMap(nextElection).values();
+            nextElection = "";
+            int pageBytes = 0;
+            for (Election election : remaining) {
+                if (pageBytes >= GRANT_PAGE_BYTES) {
+                    nextElection = election.name;
+                    break;
+                }
                 if (election.isLedBy(session)) {
-                    update.addGrants(election.toGrant());
+                    Grant grant = election.toGrant();
+                    update.addGrants(grant);
+                    pageBytes += grant.getSerializedSize();
                 }
             }
-            isBehind = false;
+            isBehind = !nextElection.isEmpty() || hasMissedChange;
             send(Response.newBuilder().setWatchGrants(update));
         }
     }
