@@ -316,6 +316,15 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
+    void closeInsideTheOnLostOfAShardReturns() {
+        acquireShards(SERIAL.withForcedRelease(false), 1).getOwnership(0).orElseThrow().onLost(reason -> session.close());
+        requestReleases(0);
+        waitForEvent("session closed");
+
+        assertThat(events).containsSubsequence("released 0", "session closed");
+    }
+
+    @Test
     void burstOfShortCallbacksUsesFewThreads() {
         Set<Thread> threads = ConcurrentHashMap.newKeySet();
         Object lock = new Object();

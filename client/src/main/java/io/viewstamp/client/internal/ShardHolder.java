@@ -210,7 +210,14 @@ final class ShardHolder implements DefaultLeadership.Holder {
     }
 
     private void submitCallbacks(Runnable callbacks) {
-        ShardCallbackQueue.Task task = new ShardCallbackQueue.Task(callbacks);
+        ShardCallbackQueue.Task task = new ShardCallbackQueue.Task(() -> {
+            CALLBACK_MEMBERSHIP.set(membership);
+            try {
+                callbacks.run();
+            } finally {
+                CALLBACK_MEMBERSHIP.remove();
+            }
+        });
         latestTask = task;
         listenerState.callbacks.submitTask(task, isSerial);
     }
@@ -231,9 +238,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
             callbackStartNanos = nowNanos;
             listenerState.lastCallbackStartNanos = nowNanos;
         }
-        CALLBACK_MEMBERSHIP.set(membership);
         boolean succeeded = SerialExecutor.runListener(callback);
-        CALLBACK_MEMBERSHIP.remove();
         callbackStartNanos = Durations.NEVER;
         return succeeded;
     }
