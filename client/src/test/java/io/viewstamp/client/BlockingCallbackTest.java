@@ -317,7 +317,10 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
 
     @Test
     void closeInsideTheOnLostOfAShardReturns() {
-        acquireShards(SERIAL.withForcedRelease(false), 1).getOwnership(0).orElseThrow().onLost(reason -> session.close());
+        acquireShards(SERIAL.withForcedRelease(false), 1)
+                .getOwnership(0)
+                .orElseThrow()
+                .onLost(reason -> session.close());
         requestReleases(0);
         waitForEvent("session closed");
 

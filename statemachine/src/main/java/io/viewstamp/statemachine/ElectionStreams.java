@@ -148,7 +148,8 @@ final class ElectionStreams {
             Session session = state.sessions.getSession(reference);
             GrantsUpdate.Builder update = listReplacedMemberships(session);
             hasMissedChange &= !nextElection.isEmpty();
-            Iterable<Election> remaining = session.elections.tailMap(nextElection).values();
+            Iterable<Election> remaining =
+                    session.elections.tailMap(nextElection).values();
             nextElection = "";
             int pageBytes = 0;
             for (Election election : remaining) {

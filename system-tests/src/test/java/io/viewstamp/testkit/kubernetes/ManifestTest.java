@@ -94,6 +94,11 @@ class ManifestTest {
                         .at("/spec/updateStrategy/type")
                         .asText())
                 .isEqualTo("OnDelete");
+        // With /ready, the outage of one group would remove its healthy members from the service.
+        assertThat(readResource("cluster.yaml", "StatefulSet")
+                        .at("/spec/template/spec/containers/0/readinessProbe/httpGet/path")
+                        .asText())
+                .isEqualTo("/ready/node");
         // The first service is the headless one.
         assertThat(readResource("cluster.yaml", "Service")
                         .at("/spec/publishNotReadyAddresses")
