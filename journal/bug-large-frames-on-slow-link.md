@@ -11,6 +11,8 @@ spared only the answered call, and 200 large reads then saturated two connection
 received bytes was rejected: the events of a watch would hide a one-way partition. A client cannot see its upload, because the kernel accepts 1 MiB at once, so
 the node reports the progress of an incomplete request every 50 ms. A timeout in proportion to the size was rejected, because it would delay a failover by seconds.
 
-**Test.** `SlowLinkTest`, `SlowUploadTest`.
+With TLS a put still timed out at 4 KB/s, though not at 8 KB/s, because the node saw only complete records of 16 KiB. It now counts an incomplete record as progress.
+
+**Test.** `SlowLinkTest`, `SlowUploadTest`, `SlowTlsUploadTest`.
 
 **Cost.** A pause of a node during a request of 64 KiB or more is noticed after 500 ms instead of 50 ms. Nodes of earlier releases report no progress.

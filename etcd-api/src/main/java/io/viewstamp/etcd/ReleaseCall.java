@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A call that releases a lock. It can arrive after its client has given it up and has locked again under the same key, and
@@ -33,8 +34,8 @@ import java.util.function.Predicate;
  * they could prevent the deletion forever.
  */
 final class ReleaseCall {
-    /** A random lease id has more digits. The bound keeps the deletion of keys such as jobs/12 from needing a read. */
-    private static final int MIN_LEASE_DIGIT_COUNT = 8;
+    /** A random lease id is larger. A key with a smaller number, such as jobs/12, is read only once it has proved to be a lock. */
+    private static final long MAX_SHORT_LEASE = 0xFFFFFFF;
 
     private static final int MAX_LEASE_DIGIT_COUNT = 16;
 
@@ -81,19 +82,57 @@ final class ReleaseCall {
 
     /** The mutex of etcd's Go client unlocks by deleting its key. */
     CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Etcd.DeleteRangeRequest request) {
-        return mayDeleteCandidate(request)
-                ? deleteCandidate(request, _ -> true)
-                : KeyCalls.deleteRange(keyspace, request);
+        if (!mayDeleteCandidate(request)) {
+            return KeyCalls.deleteRange(keyspace, request);
+        }
+        if (!hasShortLease(request.getKey())) {
+            return deleteCandidate(request, _ -> true);
+        }
+        TxnOperation.Builder deletion = TxnOperation.newBuilder().setDeleteRange(NativeRequests.toDeleteRange(request));
+        return executeUnlessLocks(List.of(request.getKey()), deletion)
+                .thenCompose(result -> result.getSucceeded()
+                        ? createResponse(result.getResults(0).getDeleteRange(), result.getRevision())
+                        : deleteCandidate(request, _ -> true));
+    }
+
+    /** However late it applies, {@code operation} deletes no lock, so it needs neither a read nor a confirmation. */
+    private CompletableFuture<TxnResponse> executeUnlessLocks(List<ByteString> keys, TxnOperation.Builder operation) {
+        TxnRequest.Builder txn = TxnRequest.newBuilder().addSuccess(operation);
+        keys.forEach(key -> txn.addComparesBuilder()
+                .setKey(key)
+                .setOperator(Compare.Operator.NOT_EQUAL)
+                .setSessionId(parseLease(key)));
+        return keyspace.execute(Command.newBuilder().setTxn(txn))
+                .thenApply(result -> result.getTxn().toBuilder()
+                        .setRevision(result.getRevision())
+                        .build());
     }
 
     /** The election of etcd's Go client and the lock of python-etcd3 are released with a transaction. */
     CompletableFuture<Etcd.TxnResponse> executeTxn(Etcd.TxnRequest request) {
         List<ByteString> keys = listDeletedCandidates(request);
-        if (keys.isEmpty()) {
+        boolean areLeasesShort = keys.stream().allMatch(ReleaseCall::hasShortLease);
+        // Within a comparison, a put would count as the acquisition of a lock.
+        if (keys.isEmpty() || (areLeasesShort && hasLeasedPut(request))) {
             return ReacquisitionCall.matchesRecipe(request)
                     ? ReacquisitionCall.executeTxn(keyspace, request)
                     : KeyCalls.executeTxn(keyspace, request, keyspace::executeAfterGrantDelay);
         }
+        if (!areLeasesShort) {
+            return executeGuardedTxn(request, keys);
+        }
+        return executeUnlessLocks(keys, TxnOperation.newBuilder().setTxn(NativeRequests.toTxn(request)))
+                .thenCompose(result -> result.getSucceeded()
+                        ? createResponse(result.getResults(0).getTxn(), result.getRevision())
+                        : executeGuardedTxn(request, keys));
+    }
+
+    private static boolean hasLeasedPut(Etcd.TxnRequest request) {
+        return Stream.concat(request.getSuccessList().stream(), request.getFailureList().stream())
+                .anyMatch(operation -> operation.getPut().getLease() != 0);
+    }
+
+    private CompletableFuture<Etcd.TxnResponse> executeGuardedTxn(Etcd.TxnRequest request, List<ByteString> keys) {
         TxnRequest txn = NativeRequests.toTxn(request).build();
         TxnRequest.Builder reads = TxnRequest.newBuilder();
         keys.forEach(key -> reads.addSuccess(QueueCalls.selectKey(key)));
@@ -110,7 +149,7 @@ final class ReleaseCall {
                                         result.getTxn().getResults(0).getTxn(), result.getRevision());
                             }
                             countConflict();
-                            return executeTxn(request);
+                            return executeGuardedTxn(request, keys);
                         })
                         : createResponse(read, read.getRevision()));
     }
@@ -171,16 +210,26 @@ final class ReleaseCall {
 
     private static boolean mayDeleteCandidate(Etcd.DeleteRangeRequest request) {
         return request.getRangeEnd().isEmpty()
-                && (mayEndWithLease(request.getKey()) || request.getKey().startsWith(LockRecipes.PYTHON_PREFIX));
+                && (parseLease(request.getKey()) != 0 || request.getKey().startsWith(LockRecipes.PYTHON_PREFIX));
     }
 
-    private static boolean mayEndWithLease(ByteString key) {
-        int index = key.size() - 1;
-        while (index > 0 && HexFormat.isHexDigit(key.byteAt(index))) {
-            index--;
+    private static boolean hasShortLease(ByteString key) {
+        long lease = parseLease(key);
+        return lease > 0 && lease <= MAX_SHORT_LEASE && !key.startsWith(LockRecipes.PYTHON_PREFIX);
+    }
+
+    /** Returns the lease with which {@code key} would be NAME/LEASE, or 0. */
+    private static long parseLease(ByteString key) {
+        int start = key.size();
+        while (start > 0 && HexFormat.isHexDigit(key.byteAt(start - 1))) {
+            start--;
         }
-        int digitCount = key.size() - 1 - index;
-        return digitCount >= MIN_LEASE_DIGIT_COUNT && digitCount <= MAX_LEASE_DIGIT_COUNT && key.byteAt(index) == '/';
+        if (start == 0 || key.size() - start > MAX_LEASE_DIGIT_COUNT) {
+            return 0;
+        }
+        long number = HexFormat.fromHexDigitsToLong(key.substring(start).toStringUtf8());
+        long lease = key.byteAt(start - 1) == '-' ? -number : number;
+        return LockRecipes.isCandidate(key, lease) ? lease : 0;
     }
 
     /** Anyone may revoke a lease, so its holder may still be leading: closing the session would be unsafe. */

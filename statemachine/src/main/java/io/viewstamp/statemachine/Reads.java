@@ -24,6 +24,9 @@ final class Reads {
     private static final int MAX_UNCONFIRMED_REQUESTS = 65_536;
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The namespace's info names and sums all sets. */
+    private static final int MAX_UNSLICED_SHARD_SET_COUNT = 64;
+
     /** A request that waits for a confirmation; {@code stream} is the one that it opens or refers to. */
     private record UnconfirmedRequest(
             ClientRequest request, Caller caller, @Nullable ResponseStream stream) {}
@@ -118,18 +121,19 @@ final class Reads {
         }
     }
 
-    private static boolean isScan(Request request) {
+    private boolean isScan(Request request) {
         return switch (request.getBodyCase()) {
             case RANGE ->
                 !request.getRange().getRangeEnd().isEmpty()
                         || request.getRange().getRevision() != 0;
             case GET_SESSION -> request.getGetSession().getWithKeys();
+            case GET_NAMESPACE_INFO -> state.shardSets.getShardSetCount() > MAX_UNSLICED_SHARD_SET_COUNT;
             case READ_TXN, GET_SHARD_SET, LIST_SHARD_SETS, LIST_ELECTIONS, LIST_SESSIONS -> true;
             default -> false;
         };
     }
 
-    private static boolean mayHaveLargeResponse(Request request) {
+    private boolean mayHaveLargeResponse(Request request) {
         return switch (request.getBodyCase()) {
             case RANGE -> !request.getRange().getRangeEnd().isEmpty();
             case READ_TXN -> mayReturnManyKeys(request.getReadTxn());
@@ -185,11 +189,10 @@ final class Reads {
 
     private ResumableTask<Response.Builder> startRead(Request request, Caller caller, KeyReader reader) {
         Response.Builder response = Response.newBuilder();
-        if (request.hasGetNamespaceInfo()) {
-            return _ -> response.setGetNamespaceInfo(state.getInfo());
+        if (!request.hasGetNamespaceInfo()) {
+            state.checkActive();
+            FeatureUpgrade.checkRequest(request, state.featureLevel, context);
         }
-        state.checkActive();
-        FeatureUpgrade.checkRequest(request, state.featureLevel, context);
         if (mayHaveLargeResponse(request) && !caller.isWritable()) {
             throw RequestException.newOverloaded("the connection has not read its earlier responses");
         }
@@ -222,6 +225,7 @@ final class Reads {
     private Response.Builder readInOneStep(Request request, Response.Builder response) {
         long revision = state.keys.getRevision();
         return switch (request.getBodyCase()) {
+            case GET_NAMESPACE_INFO -> response.setGetNamespaceInfo(state.getInfo());
             case GET_LEADER ->
                 response.setLeader(
                         state.elections.getLeaderInfo(request.getGetLeader().getElection(), revision));

@@ -1,11 +1,14 @@
 package io.viewstamp.statemachine;
 
+import static io.viewstamp.statemachine.Requests.joinShardSet;
 import static io.viewstamp.statemachine.Requests.put;
 import static io.viewstamp.statemachine.Requests.read;
 import static io.viewstamp.statemachine.Requests.selectRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,26 @@ class ScanSchedulingTest {
         assertThat(busyCaller.responses)
                 .hasSize(50)
                 .allMatch(response -> response.getRange().getKeyValuesCount() == KEY_COUNT);
+    }
+
+    @Test
+    void infoOfManyShardSetsIsRefusedOnceItsCallerIsNotWritable() {
+        long sessionId = group.openSession(60_000);
+        for (int index = 0; index < 100; index++) {
+            group.execute(joinShardSet("set" + index, 1, sessionId));
+        }
+        busyCaller.responseLimit = 1;
+        for (int index = 0; index < 3; index++) {
+            group.send(Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance()), busyCaller);
+        }
+
+        group.runUntilIdle();
+
+        assertThat(busyCaller.responses.getFirst().getGetNamespaceInfo().getShardSetsCount())
+                .isEqualTo(100);
+        assertThat(busyCaller.responses.subList(1, 3))
+                .map(response -> response.getFailure().getCode())
+                .containsOnly(FailureCode.OVERLOADED);
     }
 
     @Test

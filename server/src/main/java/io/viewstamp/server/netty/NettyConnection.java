@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.viewstamp.security.Authenticator;
 import io.viewstamp.security.TlsFailures;
@@ -37,6 +38,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final FrameDecoder decoder;
     private @Nullable ByteBuf output;
     private int expectedOutputBytes = MIN_OUTPUT_BYTES;
+    private boolean hasReadPlaintext;
     private boolean opened;
     private boolean closed;
     private String closeDetail = "closed by the other end";
@@ -60,6 +62,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
+        hasReadPlaintext = true;
         try {
             byte[] buffer = READ_BUFFER.get();
             while (input.isReadable()) {
@@ -70,6 +73,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         } finally {
             input.release();
         }
+    }
+
+    /** TLS passes on only complete records, each of which can take seconds on a slow link. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!hasReadPlaintext
+                && opened
+                && !closed
+                && inputDuringMove == null
+                && channel.pipeline().get(SslHandler.class) != null) {
+            handler.onPartialFrame();
+        }
+        hasReadPlaintext = false;
+        context.fireChannelReadComplete();
     }
 
     private void decodeFrames(byte[] buffer, int end) {

@@ -105,8 +105,14 @@ public abstract class ClientResponse {
         @Override
         public boolean isRead() {
             return switch (message.getBodyCase()) {
-                case RANGE, READ_TXN, GET_SESSION, GET_SHARD_SET, LIST_SESSIONS, LIST_SHARD_SETS, LIST_ELECTIONS ->
-                    true;
+                case RANGE,
+                        READ_TXN,
+                        GET_NAMESPACE_INFO,
+                        GET_SESSION,
+                        GET_SHARD_SET,
+                        LIST_SESSIONS,
+                        LIST_SHARD_SETS,
+                        LIST_ELECTIONS -> true;
                 case ADMIN ->
                     message.getAdmin().hasStatus() || message.getAdmin().hasNamespaces();
                 default -> false;

@@ -460,6 +460,30 @@ class EtcdFaultTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {12, -12, Long.MIN_VALUE})
+    void pendingDeletionKeepsALaterAcquisitionWithAChosenLease(long lease) {
+        client.call(
+                EtcdMethods.LEASE_GRANT,
+                Etcd.LeaseGrantRequest.newBuilder()
+                        .setId(lease)
+                        .setTtlSeconds(600)
+                        .build());
+        ByteString key = copyFromUtf8("lock/" + Long.toString(lease, 16));
+        Etcd.DeleteRangeRequest deletion =
+                Etcd.DeleteRangeRequest.newBuilder().setKey(key).build();
+        Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
+                .addSuccess(Etcd.RequestOp.newBuilder().setDeleteRange(deletion))
+                .build();
+        Runnable acquire = () -> client.call(EtcdMethods.TXN, createAcquisition(key, lease));
+        acquire.run();
+
+        runAbandonedRelease(caller -> caller.call(EtcdMethods.DELETE_RANGE, deletion), List.of(acquire, acquire));
+        runAbandonedRelease(caller -> caller.call(EtcdMethods.TXN, txn), List.of(acquire, acquire));
+
+        assertThat(client.call(EtcdMethods.DELETE_RANGE, deletion).getDeleted()).isOne();
+    }
+
     /** Runs one of {@code actions} before each PING of {@code release}, and closes its connection at the next. */
     private void runAbandonedRelease(Consumer<EtcdClient> release, List<Runnable> actions) {
         Queue<Runnable> remainingActions = new ConcurrentLinkedQueue<>(actions);
