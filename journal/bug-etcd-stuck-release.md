@@ -15,6 +15,8 @@ and compares with `acquisitions_only`, so other writes cannot hold it up and an 
 
 **Failed attempts and alternatives.** An expiry time in the deletion would not cover a cancellation or a broken connection, which can come at any
 time. Repeating the plain comparison is safe, but [starves](bug-leased-key-deletion-starves.md) under frequent writes. Below level 3 a release does just that.
+The first rewrite used `keep_session`, so a full node took the whole transaction for a persistent write and refused new locks
+(`EtcdBudgetTest.fullNodeStillGrantsALockOfTheGoRecipe`).
 
 **Tests.** `EtcdFaultTest.pendingReleaseKeepsALaterAcquisition` and `pythonLockOutlastsThePendingReleaseOfAnEarlierAcquisition`, which fail
 without the fix, and `ReacquisitionTest`.

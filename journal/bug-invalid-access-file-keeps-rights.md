@@ -11,10 +11,12 @@ accepting the certificate.
 clients that the file no longer names, and the rights and tokens that a valid table omits. It gains nothing.
 
 **Failed attempts and alternatives.** A first draft parsed the whole file, so any syntax error still cancelled every revocation. It also
-kept the reduced policy after the earlier file was restored. Refusing all clients would turn each typing error into an outage.
+kept the reduced policy after the earlier file was restored. A second version spared every client whose name occurred anywhere in an invalid table,
+and an independent tester (a model) showed that the key `admin` then spared the client `admin`. Now only a table's header counts.
+Refusing all clients would turn each typing error into an outage.
 A client whose own table is invalid keeps its rights, because the intended ones are unknown.
 
 **Tests.** `UntrustedCallerTest.revocationAppliesDespiteAnErrorElsewhereInTheAccessFile`, `AccessFileRevocationsTest` and
 `ReloadableFilesTest`.
 
-**Cost.** An invalid file is no longer without effect: a client that it omits by mistake is refused until the file is corrected.
+**Cost.** An invalid file is no longer without effect: a client that it omits by mistake, or after a truncation, is refused until the file is corrected.

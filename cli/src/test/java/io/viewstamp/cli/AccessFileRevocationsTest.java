@@ -38,6 +38,21 @@ class AccessFileRevocationsTest {
         assertThat(applyRevocations(PREVIOUS, text)).isEqualTo(parsePolicy(serialNumbers + EDITED_TABLE + workerTable));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[clients.other]\nraed = ['removed', 'edited']\n",
+                "[clients.other]\nremoved = ['edited'\n",
+                "[clients.removed.eu]\n[clients.edited.eu]\n"
+            })
+    void namesInsideAnotherInvalidTableKeepNoRights(String invalidTable) {
+        String validTables =
+                "[clients.edited]\n[clients.'worker']\nwrite = ['*']\n[[clients.worker.tokens]]\nsha256 = '"
+                        + AccessPolicy.hashToken("first") + "'\n";
+
+        assertThat(applyRevocations(PREVIOUS, validTables + invalidTable)).isEqualTo(parsePolicy(validTables));
+    }
+
     @Test
     void invalidFileGrantsNothing() {
         String text = EDITED_TABLE.replace("read", "admin") + REMOVED_TABLE + WORKER_TABLE
@@ -47,8 +62,8 @@ class AccessFileRevocationsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"[clients", "name = 'n1'\n", EDITED_TABLE + "[clients.rem"})
-    void truncatedOrUnrelatedFileRemovesNoClient(String text) {
+    @ValueSource(strings = {"[clients", "name = 'n1'\n"})
+    void fileWithoutAValidTableRemovesNoClient(String text) {
         assertThat(applyRevocations(PREVIOUS, text)).isEqualTo(PREVIOUS);
     }
 

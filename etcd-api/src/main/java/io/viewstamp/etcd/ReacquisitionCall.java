@@ -1,7 +1,9 @@
 package io.viewstamp.etcd;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockRecipes;
 import io.viewstamp.protocol.PutRequest;
@@ -20,13 +22,20 @@ final class ReacquisitionCall {
         if (request.getCompareCount() != 1 || !isAbsenceCheck(request.getCompare(0))) {
             return false;
         }
-        return request.getSuccessList().stream()
-                        .map(Etcd.RequestOp::getPut)
-                        .anyMatch(
-                                put -> put.getKey().equals(request.getCompare(0).getKey())
-                                        && LockRecipes.isCandidate(put.getKey(), put.getLease()))
+        return findLease(request) != 0
                 && request.getFailureCount() < Limits.MAX_TXN_OPERATIONS
                 && request.getFailureList().stream().allMatch(Etcd.RequestOp::hasRange);
+    }
+
+    /** Returns the lease with which {@code request} puts its compared key as NAME/LEASE, or 0. */
+    private static long findLease(Etcd.TxnRequest request) {
+        return request.getSuccessList().stream()
+                .map(Etcd.RequestOp::getPut)
+                .filter(put -> put.getKey().equals(request.getCompare(0).getKey())
+                        && LockRecipes.isCandidate(put.getKey(), put.getLease()))
+                .mapToLong(Etcd.PutRequest::getLease)
+                .findFirst()
+                .orElse(0);
     }
 
     private static boolean isAbsenceCheck(Etcd.Compare compare) {
@@ -40,20 +49,30 @@ final class ReacquisitionCall {
                 };
     }
 
+    /** The rewrite names its session, because a full node admits only ephemeral keys. */
+    private static TxnRequest.Builder createTxn(Etcd.TxnRequest request) {
+        ByteString key = request.getCompare(0).getKey();
+        long lease = findLease(request);
+        TxnRequest.Builder rewrite = TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder().setKey(key).setSessionId(lease))
+                .addSuccess(TxnOperation.newBuilder()
+                        .setPut(PutRequest.newBuilder()
+                                .setKey(key)
+                                .setSessionId(lease)
+                                .setKeepValue(true)
+                                .setReacquiresLock(true)));
+        return NativeRequests.toTxn(request)
+                .addFailure(0, TxnOperation.newBuilder().setTxn(rewrite));
+    }
+
     static CompletableFuture<Etcd.TxnResponse> executeTxn(Keyspace keyspace, Etcd.TxnRequest request) {
-        PutRequest.Builder rewrite = PutRequest.newBuilder()
-                .setKey(request.getCompare(0).getKey())
-                .setKeepValue(true)
-                .setKeepSession(true)
-                .setReacquiresLock(true);
-        TxnRequest.Builder txn = NativeRequests.toTxn(request)
-                .addFailure(0, TxnOperation.newBuilder().setPut(rewrite));
-        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn)).thenApply(result -> {
-            Etcd.TxnResponse response =
-                    EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
-            return response.getSucceeded()
-                    ? response
-                    : response.toBuilder().removeResponses(0).build();
-        });
+        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(createTxn(request)))
+                .thenApply(result -> {
+                    Etcd.TxnResponse response =
+                            EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
+                    return response.getSucceeded()
+                            ? response
+                            : response.toBuilder().removeResponses(0).build();
+                });
     }
 }

@@ -82,7 +82,8 @@ final class ReloadableFiles<T> {
             if (!replacement.equals(value)) {
                 value = replacement;
                 appliedContents = contents;
-                LOG.warn("Applied the revocations in the valid parts of {}", files);
+                loggedErrorMessage = String.valueOf(e.getMessage());
+                LOG.error("Cannot reload, so only the revocations are applied: {}", loggedErrorMessage);
             }
             throw e;
         }

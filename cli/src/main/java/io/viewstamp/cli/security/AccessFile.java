@@ -54,15 +54,6 @@ public final class AccessFile {
         return new AccessPolicy(clientsByName, tokensByHash, revokedSerialNumbers);
     }
 
-    static boolean isToml(String text) {
-        try {
-            parseToml(text);
-            return true;
-        } catch (IllegalArgumentException _) {
-            return false;
-        }
-    }
-
     private static JsonNode parseToml(String text) {
         try {
             return new TomlMapper().readTree(ByteOrderMark.removeMarks(text));

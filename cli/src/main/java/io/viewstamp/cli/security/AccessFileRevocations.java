@@ -11,16 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** What an invalid {@link AccessFile} revokes. Each table is parsed alone, so that an error affects only its own. */
+/** What an invalid {@link AccessFile} revokes. Each client's table is parsed alone, so that an error affects no other. */
 public final class AccessFileRevocations {
     /** No valid string of an access file contains the comment character. */
     private static final Pattern COMMENT = Pattern.compile("#.*");
 
     private static final Pattern TABLE_START = Pattern.compile("(?m)^(?=[ \\t]*\\[)");
+
+    /** Matches the header of a client's table or of its tokens, also with a misspelled prefix or without its bracket. */
+    private static final Pattern CLIENT_HEADER =
+            Pattern.compile("(?m)\\s*\\[+[^.\\]\\n]*\\.\\s*(\"[^\"]*\"|'[^']*'|[\\w-]+)\\s*(\\.\\s*tokens\\s*)?(]|$)");
 
     /** Also matches below a table header, where the key is invalid. */
     private static final Pattern REVOKED_LIST = Pattern.compile(AccessFile.REVOKED_KEY + "[^\\]]*");
@@ -33,14 +37,27 @@ public final class AccessFileRevocations {
     private final Map<String, Principal> clientsByName = new HashMap<>();
     private final Map<String, AccessPolicy.Token> tokensByHash = new HashMap<>();
 
-    /** The invalid tables, and the names of the clients that have several tables. */
-    private final StringBuilder ambiguousText = new StringBuilder();
-
-    private boolean mayBeTruncated;
+    /** The clients whose table is invalid. */
+    private final Set<String> invalidNames = new HashSet<>();
 
     private AccessFileRevocations(String fileText) {
         text = COMMENT.matcher(ByteOrderMark.removeMarks(fileText)).replaceAll("");
-        TABLE_START.splitAsStream(text).forEach(this::addTable);
+        Map<String, StringBuilder> tablesByName = new HashMap<>();
+        for (String table : TABLE_START.split(text, -1)) {
+            Matcher header = CLIENT_HEADER.matcher(table);
+            if (header.lookingAt()) {
+                tablesByName
+                        .computeIfAbsent(header.group(1).replaceAll("[\"']", ""), _ -> new StringBuilder())
+                        .append(table);
+            } else {
+                tryAddTable(table);
+            }
+        }
+        tablesByName.forEach((name, table) -> {
+            if (!tryAddTable(table.toString())) {
+                invalidNames.add(name);
+            }
+        });
     }
 
     /** Returns {@code previous} without the certificates, clients, rights and tokens that {@code text} revokes. */
@@ -48,19 +65,14 @@ public final class AccessFileRevocations {
         return new AccessFileRevocations(text).restrictPolicy(previous);
     }
 
-    private void addTable(String table) {
+    private boolean tryAddTable(String table) {
         try {
             AccessPolicy policy = AccessFile.parsePolicy(table);
-            policy.clientsByName().forEach((name, principal) -> {
-                if (clientsByName.put(name, principal) != null) {
-                    ambiguousText.append(name).append('\n');
-                }
-            });
+            clientsByName.putAll(policy.clientsByName());
             tokensByHash.putAll(policy.tokensByHash());
-            mayBeTruncated = false;
+            return true;
         } catch (IllegalArgumentException _) {
-            ambiguousText.append(table);
-            mayBeTruncated = !AccessFile.isToml(table);
+            return false;
         }
     }
 
@@ -69,7 +81,8 @@ public final class AccessFileRevocations {
         Set<String> unchangedNames = new HashSet<>();
         previous.clientsByName().forEach((name, principal) -> {
             Principal listed = clientsByName.get(name);
-            if (isAmbiguous(name, listed)) {
+            // A file without a valid client table may be no access file at all.
+            if (invalidNames.contains(name) || clientsByName.isEmpty()) {
                 keptClients.put(name, principal);
                 unchangedNames.add(name);
             } else if (listed != null) {
@@ -90,15 +103,6 @@ public final class AccessFileRevocations {
         Set<BigInteger> serialNumbers = new HashSet<>(previous.revokedSerialNumbers());
         serialNumbers.addAll(findSerialNumbers());
         return new AccessPolicy(keptClients, keptTokens, serialNumbers);
-    }
-
-    private boolean isAmbiguous(String name, @Nullable Principal listed) {
-        if (listed == null && (mayBeTruncated || clientsByName.isEmpty())) {
-            return true;
-        }
-        return Pattern.compile("(?<![\\w-])" + Pattern.quote(name) + "(?![\\w-])")
-                .matcher(ambiguousText)
-                .find();
     }
 
     private Set<BigInteger> findSerialNumbers() {

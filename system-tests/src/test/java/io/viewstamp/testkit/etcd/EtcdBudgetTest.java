@@ -4,6 +4,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.viewstamp.testkit.etcd.EtcdClient.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
@@ -50,6 +51,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -225,6 +227,30 @@ class EtcdBudgetTest {
                     .map(call -> call.join().getCode())
                     .containsOnly(Status.Code.OK, Status.Code.RESOURCE_EXHAUSTED);
             assertThat(stalled.getUnexpectedExits()).isEmpty();
+        }
+    }
+
+    @Test
+    void fullNodeStillGrantsALockOfTheGoRecipe() {
+        try (LocalCluster full = LocalCluster.start(
+                        new ClusterOptions(1).setEtcdApi(true).setHeapMegabytes(HEAP_MEGABYTES));
+                EtcdClient client = new EtcdClient(full.getEtcdEndpoints().getFirst(), "")) {
+            long leaseId = client.grantLease(600);
+            AtomicInteger keyCount = new AtomicInteger();
+            for (int valueBytes : List.of(900_000, 30_000, 1000, 0)) {
+                ByteString value = LARGE_VALUE.substring(0, valueBytes);
+                Polling.waitUntil(
+                        "a refused put",
+                        TIMEOUT,
+                        () -> String.valueOf(
+                                        catchThrowable(() -> client.put("key" + keyCount.incrementAndGet(), value)))
+                                .contains("database space exceeded"));
+            }
+
+            ByteString key = copyFromUtf8("x".repeat(1000) + "/" + Long.toHexString(leaseId));
+            assertThat(client.call(EtcdMethods.TXN, EtcdFaultTest.createAcquisition(key, leaseId))
+                            .getSucceeded())
+                    .isTrue();
         }
     }
 

@@ -505,7 +505,7 @@ class EtcdFaultTest {
     }
 
     /** Returns the transaction of the Go client's recipes, and of python-etcd3's lock. */
-    private static Etcd.TxnRequest createAcquisition(ByteString key, long lease) {
+    static Etcd.TxnRequest createAcquisition(ByteString key, long lease) {
         return Etcd.TxnRequest.newBuilder()
                 .addCompare(Etcd.Compare.newBuilder()
                         .setKey(key)

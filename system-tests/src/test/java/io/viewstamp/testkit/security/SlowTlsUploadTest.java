@@ -22,12 +22,17 @@ class SlowTlsUploadTest extends SecuredClusterFixture {
     void nodeReportsProgressWithinOneTlsRecord() throws Exception {
         int port = HostAndPort.parse(node.getAddress()).port();
         try (ThrottledSocket socket = new ThrottledSocket(port);
-                RawConnection connection = new RawConnection(FixedKeyManager.createContext(credentials.getFiles(toClient("reader")))
-                        .getSocketFactory()
-                        .createSocket(socket, "127.0.0.1", port, true))) {
-            assertThat(connection.sendHello(Hello.newBuilder().setFeatureLevel(FeatureLevel.CURRENT)).hasFailure()).isFalse();
+                RawConnection connection =
+                        new RawConnection(FixedKeyManager.createContext(credentials.getFiles(toClient("reader")))
+                                .getSocketFactory()
+                                .createSocket(socket, "127.0.0.1", port, true))) {
+            assertThat(connection
+                            .sendHello(Hello.newBuilder().setFeatureLevel(FeatureLevel.CURRENT))
+                            .hasFailure())
+                    .isFalse();
             socket.isThrottled = true;
-            Request.Builder request = Request.newBuilder().setRange(RangeRequest.newBuilder().setKey(ByteString.copyFrom(new byte[1000])));
+            Request.Builder request = Request.newBuilder()
+                    .setRange(RangeRequest.newBuilder().setKey(ByteString.copyFrom(new byte[1000])));
 
             assertThat(connection.callNode(request).hasUploadProgress()).isTrue();
         }
