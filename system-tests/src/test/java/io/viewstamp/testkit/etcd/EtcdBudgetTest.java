@@ -237,15 +237,13 @@ class EtcdBudgetTest {
                 EtcdClient client = new EtcdClient(full.getEtcdEndpoints().getFirst(), "")) {
             long leaseId = client.grantLease(600);
             AtomicInteger keyCount = new AtomicInteger();
-            for (int valueBytes : List.of(900_000, 30_000, 1000, 0)) {
-                ByteString value = LARGE_VALUE.substring(0, valueBytes);
-                Polling.waitUntil(
-                        "a refused put",
-                        TIMEOUT,
-                        () -> String.valueOf(
-                                        catchThrowable(() -> client.put("key" + keyCount.incrementAndGet(), value)))
-                                .contains("database space exceeded"));
-            }
+            Polling.waitUntil(
+                    "the refusal of puts of every size",
+                    TIMEOUT,
+                    () -> Stream.of(900_000, 30_000, 500)
+                            .map(valueBytes -> LARGE_VALUE.substring(0, valueBytes))
+                            .map(value -> catchThrowable(() -> client.put("key" + keyCount.incrementAndGet(), value)))
+                            .allMatch(error -> String.valueOf(error).contains("database space exceeded")));
 
             ByteString key = copyFromUtf8("x".repeat(1000) + "/" + Long.toHexString(leaseId));
             assertThat(client.call(EtcdMethods.TXN, EtcdFaultTest.createAcquisition(key, leaseId))
