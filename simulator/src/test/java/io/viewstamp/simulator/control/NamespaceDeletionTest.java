@@ -27,6 +27,26 @@ class NamespaceDeletionTest {
     }
 
     @Test
+    void namespaceWithoutMembersIsDeletedOnceTheyAreDeclaredLost() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(7, 1);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.run("n1", Requests.create("orders", "n5", "n6", "n7"));
+        List<String> members = List.of("n5", "n6", "n7");
+        members.forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        members.forEach(node -> cluster.run("n1", Requests.remove(node, false)));
+        assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("node remove NAME --lost");
+
+        members.forEach(node -> cluster.run("n1", Requests.remove(node, true)));
+
+        long startMillis = cluster.getNowMillis();
+        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
+        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(60_000);
+        cluster.run("n1", Requests.create("orders"));
+    }
+
+    @Test
     void deletionFinishesAfterTheSealedGroupLosesItsMajority() {
         ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
         cluster.run("n1", Requests.transferPrimary("_catalog", "n1"));

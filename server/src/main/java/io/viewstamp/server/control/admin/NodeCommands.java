@@ -223,7 +223,10 @@ final class NodeCommands {
                                             + failure.getFailure().getMessage())
                             : failure;
                 })
-                .thenCompose(_ -> setIntent(node, NodeIntent.REMOVED, binding));
+                .thenCompose(_ -> {
+                    placement.removeLostNode(node, binding.getIntentVersion());
+                    return storeIntent(node);
+                });
     }
 
     private void checkLossBinding(String node, RequestBinding binding) {
@@ -288,6 +291,10 @@ final class NodeCommands {
 
     private CompletableFuture<Empty> setIntent(String node, NodeIntent intent, RequestBinding binding) {
         placement.setNodeIntent(node, intent, binding.getIntentVersion());
+        return storeIntent(node);
+    }
+
+    private CompletableFuture<Empty> storeIntent(String node) {
         return GossipExchange.pushToMajority(context, "storing the change of node " + node);
     }
 }

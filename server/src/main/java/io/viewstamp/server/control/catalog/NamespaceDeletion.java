@@ -3,6 +3,7 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -96,9 +97,24 @@ final class NamespaceDeletion {
                 .thenApply(_ -> Empty.getDefaultInstance());
         return Futures.explainFailure(
                 Futures.recover(
-                        serving, failure -> requireLost(group, failure).thenApply(_ -> Empty.getDefaultInstance())),
+                        serving, failure -> requireLost(group, explainRemovals(group, failure)).thenApply(_ -> Empty.getDefaultInstance())),
                 FailureCode.UNAVAILABLE,
                 "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status");
+    }
+
+    /** A removal alone does not state that the data is gone, and the members may be running behind a partition. */
+    private ControlException explainRemovals(GroupDescriptor group, ControlException failure) {
+        List<String> removedMembers = group.members().stream()
+                .filter(node -> context.directory().findMember(node) != null
+                        && context.requireMember(node).intent() == NodeIntent.REMOVED
+                        && !context.directory().isReachable(node))
+                .toList();
+        return 2 * removedMembers.size() < group.members().size()
+                ? failure
+                : new ControlException(
+                        FailureCode.FAILED_PRECONDITION,
+                        "namespace " + group.namespace() + " waits for its removed members " + removedMembers
+                                + "; if their data is gone, run for each: viewstamp node remove NAME --lost");
     }
 
     /** Fails with {@code failure} unless so many members have lost their state that the group can never serve again. */

@@ -231,6 +231,10 @@ public final class GroupHealth {
         return members.stream()
                 .filter(node -> {
                     ReplicaState replica = replicas.get(node);
+                    // No replica may be left to store the declaration.
+                    if (!survey.hasReplied(node) && context.directory().isRemovedAsLost(node)) {
+                        return true;
+                    }
                     return replica != null
                             ? replica.getStateLost()
                             : replicas.values().stream()
