@@ -24,6 +24,10 @@ backup did not know.
 with that primary moved to the node of 0.1.0. The client now waits before a restore if a node has level 1 and any member of the catalog is not
 upgraded (`BackupTest.restoreWaitsForLocksIfTheCatalogMayNot`). A forced recovery under such a primary still runs only the released code.
 
+**A second restore skipped the wait for locks.** An independent tester (a model) restored a lost namespace, deleted it, and restored it again, which
+counted as a restore after a seal. Locks now also wait if the backup is older than the latest group of its name that ended without a seal, or that
+was deleted during its own wait for locks (`LockReplacementTest.restoreAfterTheDeletionOfASuccessorStillDelaysLocks`).
+
 **Still open.** Three cases cannot be told from ones that must not wait:
 
 | Case | It is identical to |
@@ -44,7 +48,7 @@ upgraded (`BackupTest.restoreWaitsForLocksIfTheCatalogMayNot`). A forced recover
 **Tests.** `LockReplacementTest`, where the three open cases are expected to fail, and `LifecycleTest.lockHoldAndLongestLockTtlSurviveASnapshot`.
 
 **Cost.** A lock delays a deletion, or the successor's locks, for its TTL; so does other data that a transaction writes with a long lease.
-After a restore in a new cluster, locks wait 5 minutes instead of 60 s. A deletion of the restored namespace ends that wait, since a new
+After a restore in a new cluster, locks wait 5 minutes instead of 60 s. A deletion and creation end that wait, since a new
 cluster can create the name at once anyway; waiting made the removal of a wrong restore take 315 s. A namespace that has ever had a
 lock with a TTL above 60 s waits that long, up to 5 minutes, after a forced recovery. At level 1 the whole namespace waits, and a
 change of the catalog's primary restarts that wait.

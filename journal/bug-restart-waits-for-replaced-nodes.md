@@ -1,7 +1,8 @@
 # Complete groups never served after a restart, once half of the nodes had been replaced
 
 **Found by** an independent tester (a model). Three of six nodes died one after another, and repair replaced each. After a restart of the other
-three, every group refused clients, and `node remove` was refused too. 0.2.0 served.
+three, every group refused clients, and `node remove` was refused too. 0.2.0 served. A second tester found the same wait in a rolling upgrade
+from 0.2.0, whose members confirm nothing.
 
 **Cause.** The [confirmation after a restart](bug-replaced-majority-serves.md) and `node remove` both needed a majority of all nodes, and dead
 nodes count until they are removed.

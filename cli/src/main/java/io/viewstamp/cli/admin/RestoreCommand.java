@@ -47,6 +47,10 @@ public final class RestoreCommand extends TransferCommand {
             throw CommandException.ofFile("read", file, e);
         }
         getTerminal().printDiagnostic("writes after the backup are lost, and sessions and grants are not restored");
+        getTerminal()
+                .printDiagnostic(
+                        "in a new cluster, or after the loss of a namespace, grants and leases wait at least 60 s,"
+                                + " and locks at least 5 minutes, while earlier ones expire");
         return ExitCode.SUCCESS;
     }
 

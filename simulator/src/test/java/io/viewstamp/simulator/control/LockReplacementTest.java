@@ -123,6 +123,46 @@ class LockReplacementTest {
         assertThat(tryLock(groupId, "truck")).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreAfterTheDeletionOfASuccessorStillDelaysLocks(boolean isSuccessorRestored) {
+        long backupRevision;
+        if (isSuccessorRestored) {
+            backupRevision = cluster.put(restoreEmptyBackup(), "key", "value");
+        } else {
+            cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+            long lostGroupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                    .getRoute()
+                    .getGroupId();
+            backupRevision = cluster.put(lostGroupId, "key", "value");
+            List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).restartEmpty());
+            cluster.runForMillis(10_000);
+            measureDeletionMillis();
+            createNamespace();
+        }
+        assertThat(measureDeletionMillis()).isLessThan(2 * Limits.MAX_CANDIDATE_TTL_MILLIS);
+
+        long groupId =
+                cluster.run("n1", Requests.startRestore("orders")).getRoute().getGroupId();
+        cluster.run(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setFinishRestore(FinishRestoreRequest.newBuilder()
+                                .setNamespace("orders")
+                                .setGroupId(groupId)
+                                .setBackupRevision(backupRevision)
+                                .setSource(BackupSource.newBuilder()
+                                        .setClusterId(ScriptedCluster.CLUSTER_ID)
+                                        .setNamespace("orders"))));
+
+        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS - 5_000);
+        assertThat(tryLock(groupId, "truck/%x"))
+                .as("a second holder within the TTL")
+                .isFalse();
+        cluster.runForMillis(10_000);
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+    }
+
     @Test
     void lockDelayOutlastsARestartAndADeletion() {
         long groupId = restoreEmptyBackup(TTL_MILLIS);

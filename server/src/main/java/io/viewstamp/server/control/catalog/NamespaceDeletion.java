@@ -97,7 +97,9 @@ final class NamespaceDeletion {
                 .thenApply(_ -> Empty.getDefaultInstance());
         return Futures.explainFailure(
                 Futures.recover(
-                        serving, failure -> requireLost(group, explainRemovals(group, failure)).thenApply(_ -> Empty.getDefaultInstance())),
+                        serving,
+                        failure -> requireLost(group, explainRemovals(group, failure))
+                                .thenApply(_ -> Empty.getDefaultInstance())),
                 FailureCode.UNAVAILABLE,
                 "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status");
     }
@@ -192,7 +194,7 @@ final class NamespaceDeletion {
                                 ? completedFuture(CommandResult.getDefaultInstance())
                                 : CompletableFuture.failedFuture(failure));
         CompletableFuture<Seal> seal = Futures.recover(
-                activated.thenCompose(_ -> writeSeal(group)),
+                activated.thenCompose(_ -> writeSeal(entry, group)),
                 failure -> requireLost(group, failure).thenApply(survey -> estimateSeal(entry, group, survey)));
         return Futures.explainFailure(
                 seal,
@@ -202,19 +204,21 @@ final class NamespaceDeletion {
 
     private CompletableFuture<Seal> sealEarlierGroup(Entry entry, GroupDescriptor group) {
         return Futures.recover(
-                writeSeal(group),
+                writeSeal(entry, group),
                 _ -> ClusterSurvey.collect(context, List.of(group.groupId()))
                         .thenApply(survey -> estimateSeal(entry, group, survey)));
     }
 
     /** The seal stops the group by its own log, so that no partition can leave it serving beside a successor. */
-    private CompletableFuture<Seal> writeSeal(GroupDescriptor group) {
+    private CompletableFuture<Seal> writeSeal(Entry entry, GroupDescriptor group) {
+        long lockDelayMillis = entry.record().getActive().getActivation().getLockDelayMillis();
         return lifecycle
                 .writeToGroup(group, Command.newBuilder().setSeal(Empty.getDefaultInstance()))
                 .thenApply(CommandResult::getNamespaceInfo)
                 .thenApply(info -> Seal.newBuilder()
                         .setRevision(info.getRevision())
                         .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(info.getLongestGrantTtlMillis()))
+                        .setLockDelayPending(lockDelayMillis > 0 && info.getSuccessorDelayMillis() >= lockDelayMillis)
                         .build());
     }
 
@@ -238,6 +242,7 @@ final class NamespaceDeletion {
                 .setRevision(Math.max(first.getRevision(), second.getRevision()))
                 .setRemainingWaitMillis(Math.max(first.getRemainingWaitMillis(), second.getRemainingWaitMillis()))
                 .setEstimated(first.getEstimated() || second.getEstimated())
+                .setLockDelayPending(first.getLockDelayPending() || second.getLockDelayPending())
                 .build();
     }
 
@@ -270,6 +275,8 @@ final class NamespaceDeletion {
                                 entry.record(), active.getRequestToken(), active.getGroupId());
                         if (active.getSeal().getEstimated()) {
                             update.setUnsealedRevisionLimit(active.getSeal().getRevision());
+                        } else if (active.getSeal().getLockDelayPending()) {
+                            update.setUnsealedRevisionLimit(active.getSeal().getRevision() + 1);
                         }
                         update.clearActive()
                                 .setSealEstimated(active.getSeal().getEstimated())

@@ -153,7 +153,8 @@ final class NamespaceLifecycle {
                     isSealed ? 0 : limitGrantDelay(source.getSuccessorDelayMillis()),
                     getInheritedWaitMillis(entry.namespace()));
             // A backup of any age lacks the later locks. No wait can cover those of a source that still exists.
-            boolean delaysLocks = !isSealed && !sourceRecord.hasActive();
+            boolean delaysLocks = !sourceRecord.hasActive()
+                    && (!isSealed || request.getBackupRevision() < sourceRecord.getUnsealedRevisionLimit());
             long lockDelayMillis = delaysLocks && isSupportedByAllNodes(3) ? Limits.MAX_LOCK_TTL_MILLIS : 0;
             return awaitLevelOrLocks(entry, grantDelayMillis, lockDelayMillis)
                     .thenCompose(remainingLockDelayMillis -> commitActive(
