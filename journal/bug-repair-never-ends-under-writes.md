@@ -22,3 +22,16 @@ A reader suspected that a very slow learner could slow clients without limit. It
 replies are less than 5 s apart. `slowLearnerLeavesClientsAMinimumRate` requires 512 KiB in every 6 s, and passed without a change.
 
 **Cost.** Writes slow down to half of a slower learner's rate during its catch-up, and wait up to 5 s for one that stalls.
+
+## Still open: a learner below 0.8 MB/s
+
+**Found by** another independent tester (a model). Under 500 puts of 1 KiB a second, a spare node with syncs of 1.2 s or a link of 2 Mbit/s stayed a learner. No call failed.
+
+**Cause.** It needs over 5 s for a reply of 4 MiB, so it counts as stalled, and the clients are never slowed.
+
+**Failed attempt.** I sized a learner's replies to take 3 s, between 1 and 4 MiB; less than 1 MiB failed `slowLearnerLeavesClientsAMinimumRate`. In the simulator,
+whose client waits for its writes, the repair then ended at 250-700 KB/s. On real processes it did not, in one run each. With the slow disk nothing changed.
+With the slow link the clients were slowed to 95-190 puts a second, and 21,527 calls had failed after 105 s. That is worse than the bug, so the change was undone.
+A member that is slower than the load would also fall behind again once it had joined.
+
+**Test.** `SlowLearnerTest` is expected to fail.

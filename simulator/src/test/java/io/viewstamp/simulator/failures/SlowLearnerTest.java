@@ -1,0 +1,65 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.RemoveNodeRequest;
+import io.viewstamp.simulator.control.ScriptedCluster;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The only spare node receives fewer bytes than the clients write. */
+class SlowLearnerTest extends ScriptedFailureTest {
+    private static final String NAME = "orders";
+    private static final String VALUE = "x".repeat(10_000);
+    private static final List<String> MEMBERS = List.of("n1", "n2", "n3");
+
+    @Test
+    @ExpectedFailure("a new member that fetches less than 0.8 MB/s joins only once the clients write less than that")
+    void deadMemberIsReplacedUnderContinuousWrites() {
+        cluster = ScriptedCluster.startInitialized(4, seed);
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        client = new ScriptedClient(cluster, "worker");
+        client.await(client.client
+                .getAdmin()
+                .callAsync(AdminRequest.newBuilder()
+                        .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                                .setNamespace(NAME)
+                                .addAllNodes(MEMBERS)
+                                .setRequestToken(1))
+                        .build()));
+        MEMBERS.forEach(member -> cluster.network.limitConnectionRate(member, "n4", 250_000));
+        writeFor(2);
+        assertThat(listMembers()).containsExactlyInAnyOrderElementsOf(MEMBERS);
+
+        cluster.getNode("n3").kill();
+        var _ = client.client
+                .getAdmin()
+                .callAsync(AdminRequest.newBuilder()
+                        .setRemoveNode(RemoveNodeRequest.newBuilder().setNode("n3"))
+                        .build());
+        for (int round = 0; round < 20 && listMembers().contains("n3"); round++) {
+            writeFor(10);
+        }
+
+        assertThat(listMembers()).containsExactlyInAnyOrder("n1", "n2", "n4");
+    }
+
+    /** Writes up to 1 MB a second. */
+    private void writeFor(int durationSeconds) {
+        for (long endMillis = cluster.getNowMillis() + 1_000L * durationSeconds; cluster.getNowMillis() < endMillis; ) {
+            client.await(client.startCalls(
+                            10, 10, index -> client.client.getNamespace(NAME).putAsync("key" + index, VALUE))
+                    .getLast());
+        }
+    }
+
+    private List<String> listMembers() {
+        return cluster.getStatus("n1", NAME).getMembersList().stream()
+                .map(MemberStatus::getNode)
+                .toList();
+    }
+}
