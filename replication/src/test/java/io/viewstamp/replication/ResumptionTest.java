@@ -107,21 +107,23 @@ class ResumptionTest extends ScriptedGroupTest {
         assertThat(group.countEvents(ProtocolEvent.RECOVERY_STARTED)).isZero();
     }
 
-    @Test
-    void abandonedRecoveriesDoNotSupersedeTheRecoveryAfterAWipe() {
-        assertNoExitAfterAbandonedRecoveries(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonedRecoveriesDoNotSupersedeTheRecoveryAfterAWipe(boolean isDiskTrusted) {
+        assertNoExitAfterAbandonedRecoveries(true, isDiskTrusted);
     }
 
+    /** A trusted disk is never rolled back. */
     @Test
     void abandonedRecoveriesDoNotSupersedeTheRecoveryAfterARollback() {
-        assertNoExitAfterAbandonedRecoveries(false);
+        assertNoExitAfterAbandonedRecoveries(false, false);
     }
 
     /** Only B hears of the incarnations of two recoveries that E never completes. */
-    private static void assertNoExitAfterAbandonedRecoveries(boolean wipesDisk) {
+    private static void assertNoExitAfterAbandonedRecoveries(boolean wipesDisk, boolean isDiskTrusted) {
         var five = new TestGroup(1, "A", "B", "C", "D", "E");
         TestNode node = five.getNode("E");
-        node.diskTrusted = false;
+        node.diskTrusted = isDiskTrusted;
         TestNode.Disk oldDisk = node.durableDisk;
         five.dropRule = packet -> packet.from().equals("E")
                 && !packet.to().equals("B")
