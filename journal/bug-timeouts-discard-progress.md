@@ -15,7 +15,7 @@ itself was still held for a sync. A backup that waited for a large reply sent on
 - The timeout of a group recovery doubles up to 16 s, and a new primary's wait for a backup up to 12 s. A view counts as failed until it commits.
 - A transfer probe counts as a response.
 
-A sync of 2 s or more still marks its node as failed, so a majority of such disks is a failed majority.
+Longer syncs had [a further cause](bug-slow-syncs-change-views.md).
 
 **Tests.** `SlowDeviceTest`, which failed before, and the simulator's phase `SLOW_DEVICES`, which failed with the earlier `replication` module.
 On real processes, 6 namespaces on slow disks served after 10 s, and 14 namespaces behind a link of 40 Mbit/s after 42 s, of which the data needs 36 s.

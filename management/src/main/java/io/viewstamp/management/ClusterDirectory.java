@@ -25,6 +25,9 @@ public interface ClusterDirectory {
     /** Returns false if the failure detector or the gossip layer currently considers {@code node} failed. */
     boolean isReachable(String node);
 
+    /** Also returns true for a node that counts as failed only while its slow disk syncs. */
+    boolean isResponding(String node);
+
     /**
      * Chooses the members of a new group, its primary first. The choice counts as load on this node until a descriptor
      * of {@code namespace} appears or some seconds pass, so balance is best if one node places all concurrent creations.

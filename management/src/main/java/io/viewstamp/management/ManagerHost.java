@@ -63,6 +63,9 @@ public interface ManagerHost {
     /** {@code nodes}, which may include this one, are loading or slow. Other members are preferable as new primaries. */
     void onImpairedNodesChanged(Set<String> nodes);
 
+    /** {@code nodes}, which may include this one, run and complete syncs, but so slowly that they are at times unreachable. */
+    void onSlowDiskNodesChanged(Set<String> nodes);
+
     /** A group's descriptor or primary hint was restored or changed; see {@link Manager#findPrimaryHint}. */
     void onGroupChanged(GroupDescriptor descriptor);
 

@@ -183,6 +183,9 @@ final class TestNode implements ManagerHost {
     }
 
     @Override
+    public void onSlowDiskNodesChanged(Set<String> nodes) {}
+
+    @Override
     public void onImpairedNodesChanged(Set<String> nodes) {
         impairedNodes = nodes;
     }

@@ -12,7 +12,9 @@ import io.viewstamp.management.wire.Heartbeat;
 import io.viewstamp.timing.DecayingPeak;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ public final class FailureDetector {
         final String name;
         final DecayingPeak delay = new DecayingPeak(DELAY_HALF_LIFE_NANOS);
         final TrafficProbe probe = new TrafficProbe(minStallNanos, host.getNanoTime());
+        final SyncHistory syncs = new SyncHistory();
+        boolean loopStalled;
         boolean respondsToProbes;
         boolean watched;
         boolean watchedFast;
@@ -85,6 +89,9 @@ public final class FailureDetector {
     private final long slowTimeoutNanos;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final DecayingPeak ownDelay = new DecayingPeak(DELAY_HALF_LIFE_NANOS);
+    private final SyncHistory ownSyncs = new SyncHistory();
+    private final String ownName;
+    private Set<String> slowDiskNodes = Set.of();
     private long typicalDelayNanos;
     private long tickCount;
     private long nextTickNanos;
@@ -98,6 +105,7 @@ public final class FailureDetector {
             NodeConditions conditions,
             Consumer<String> onVerdictChanged) {
         this.host = host;
+        ownName = settings.name();
         this.messenger = messenger;
         this.conditions = conditions;
         this.onVerdictChanged = onVerdictChanged;
@@ -129,6 +137,10 @@ public final class FailureDetector {
                 && peer.failed
                 && peer.stalled
                 && peer.lastHeartbeatNanos - peer.stallStartNanos >= durationNanos;
+    }
+
+    public boolean hasSlowDisk(String node) {
+        return slowDiskNodes.contains(node);
     }
 
     /** Returns true if this node's own heartbeats make its peers consider it failed. */
@@ -200,6 +212,8 @@ public final class FailureDetector {
             peer.stallStartNanos = nowNanos;
         }
         peer.stalled = stalled;
+        peer.loopStalled = isStall(0, toNanos(heartbeat.getLoopStallMillis()));
+        peer.syncs.addSample(toNanos(heartbeat.getSyncStallMillis()), nowNanos);
         boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
         setFailed(peer, stalled, syncStalled ? "its disk is stalled" : "its event loop is stalled");
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE) {
@@ -236,6 +250,7 @@ public final class FailureDetector {
             typicalDelayNanos = computeTypicalDelay(null, nowNanos);
             nextTickNanos = nowNanos + tickNanos;
             peers.values().removeIf(peer -> !peer.watched && getRequestedNanos(peer, nowNanos) == 0);
+            updateSlowDiskNodes(nowNanos);
             for (Peer peer : peers.values()) {
                 if (tickCount >= peer.nextSendTick || peer.sentCapacityVersion != host.getCapacityReportVersion()) {
                     sendHeartbeat(peer);
@@ -255,6 +270,24 @@ public final class FailureDetector {
         }
         long scheduledNanos = nextDueNanos;
         host.schedule(Math.max(0, scheduledNanos - host.getNanoTime()), () -> runTimer(scheduledNanos));
+    }
+
+    private void updateSlowDiskNodes(long nowNanos) {
+        Set<String> nodes = new HashSet<>();
+        ownSyncs.addSample(host.getSyncStallNanos(), nowNanos);
+        if (ownSyncs.isSlow(nowNanos)) {
+            nodes.add(ownName);
+        }
+        for (Peer peer : peers.values()) {
+            boolean running = peer.promisedNanos > 0 && nowNanos - peer.deadlineNanos < 0 && !peer.loopStalled;
+            if (running && peer.syncs.isSlow(nowNanos)) {
+                nodes.add(peer.name);
+            }
+        }
+        if (!nodes.equals(slowDiskNodes)) {
+            slowDiskNodes = Set.copyOf(nodes);
+            host.onSlowDiskNodesChanged(slowDiskNodes);
+        }
     }
 
     /** Returns the next time at which a tick, a poll or a probe is due. */

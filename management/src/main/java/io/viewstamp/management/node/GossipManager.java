@@ -224,6 +224,11 @@ public final class GossipManager implements Manager {
     }
 
     @Override
+    public boolean isResponding(String node) {
+        return isReachable(node) || detector.hasSlowDisk(node);
+    }
+
+    @Override
     public List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
         return selector.chooseMembers(namespace, replicaCount, replicaBytes);
     }

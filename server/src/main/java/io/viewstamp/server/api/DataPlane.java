@@ -26,6 +26,9 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Tells all replicas which nodes are loading or slow, so that a view change prefers other members. */
     void setImpairedNodes(Set<String> nodes);
 
+    /** Tells all replicas which nodes have slow disks. Those count as reachable in a group that needs one of them. */
+    void setSlowDiskNodes(Set<String> nodes);
+
     /** Returns how long the WAL sync in progress has taken, or 0 if none is in progress. */
     long getSyncStallNanos();
 

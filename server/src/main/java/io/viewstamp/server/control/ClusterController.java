@@ -247,6 +247,11 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
+        public void onSlowDiskNodesChanged(Set<String> nodes) {
+            dataPlane.setSlowDiskNodes(nodes);
+        }
+
+        @Override
         public void onImpairedNodesChanged(Set<String> nodes) {
             dataPlane.setImpairedNodes(nodes);
         }

@@ -534,7 +534,16 @@ final class HostedGroup implements ReplicaHost {
 
     @Override
     public boolean isReachable(String node) {
-        return replicaLoop.isReachable(node);
+        return replicaLoop.isReachable(node) || (replicaLoop.hasSlowDisk(node) && !hasFastQuorum());
+    }
+
+    /** Without one, every view depends on a slow disk, and a view change only adds syncs. */
+    private boolean hasFastQuorum() {
+        List<String> members = report == null ? List.of() : report.configuration().members();
+        long fastCount = members.stream()
+                .filter(member -> replicaLoop.isReachable(member) && !replicaLoop.hasSlowDisk(member))
+                .count();
+        return fastCount > members.size() / 2;
     }
 
     @Override

@@ -127,6 +127,13 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public void setSlowDiskNodes(Set<String> nodes) {
+        for (ReplicaLoop replicaLoop : replicaLoops) {
+            controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setSlowDiskNodes(nodes));
+        }
+    }
+
+    @Override
     public void setImpairedNodes(Set<String> nodes) {
         for (ReplicaLoop replicaLoop : replicaLoops) {
             controlLoop.post(replicaLoop.getLoop(), () -> replicaLoop.setImpairedNodes(nodes));

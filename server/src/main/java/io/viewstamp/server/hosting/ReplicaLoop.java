@@ -54,6 +54,7 @@ public final class ReplicaLoop {
     private final RouteNotifier routeNotifier = new RouteNotifier();
     private final StallMeter stallMeter = new StallMeter();
     private Set<String> impairedNodes = Set.of();
+    private Set<String> slowDiskNodes = Set.of();
     private int runningCheckpointCount;
     private long tickCount;
     private boolean storageBacklogged;
@@ -259,6 +260,15 @@ public final class ReplicaLoop {
 
     boolean isReachable(String node) {
         return !unreachableNodes.contains(node);
+    }
+
+    boolean hasSlowDisk(String node) {
+        return slowDiskNodes.contains(node);
+    }
+
+    void setSlowDiskNodes(Set<String> nodes) {
+        slowDiskNodes = nodes;
+        groups.values().forEach(HostedGroup::onReachabilityChanged);
     }
 
     boolean isImpaired(String node) {

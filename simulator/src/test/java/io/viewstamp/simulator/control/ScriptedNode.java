@@ -143,6 +143,11 @@ public final class ScriptedNode {
         process.setCpuCosts(costs);
     }
 
+    /** Lasts until the process ends. */
+    public void setSyncMillis(long durationMillis) {
+        runtime.setSyncNanos(durationMillis * Scheduler.MILLISECOND);
+    }
+
     public void stallDisk(long durationMillis) {
         runtime.stallDisk(durationMillis * Scheduler.MILLISECOND);
     }

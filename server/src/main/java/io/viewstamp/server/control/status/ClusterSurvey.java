@@ -1,5 +1,6 @@
 package io.viewstamp.server.control.status;
 
+import io.viewstamp.management.Member;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
@@ -56,7 +57,11 @@ public final class ClusterSurvey {
     static CompletableFuture<ClusterSurvey> collectFromSlowNodes(
             ControlContext context, List<Long> groupIds, long timeoutMillis) {
         Survey.Builder request = Survey.newBuilder().addAllGroupIds(groupIds);
-        return collectReplies(context.getReachableNodeNames(), node -> {
+        List<String> nodes = context.directory().getMembers().stream()
+                .map(Member::name)
+                .filter(context.directory()::isResponding)
+                .toList();
+        return collectReplies(nodes, node -> {
             CompletableFuture<Optional<Reply>> reply = callNode(context, node, request, timeoutMillis);
             context.scheduler()
                     .schedule(NodeRpc.QUERY_TIMEOUT_MILLIS, () -> abandonIfUnreachable(context, node, reply));
@@ -66,7 +71,7 @@ public final class ClusterSurvey {
 
     private static void abandonIfUnreachable(
             ControlContext context, String node, CompletableFuture<Optional<Reply>> reply) {
-        if (!context.directory().isReachable(node)) {
+        if (!context.directory().isResponding(node)) {
             reply.complete(Optional.empty());
         } else if (!reply.isDone()) {
             context.scheduler()
