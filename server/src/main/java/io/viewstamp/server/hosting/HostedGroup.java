@@ -539,7 +539,8 @@ final class HostedGroup implements ReplicaHost {
 
     /** Without one, every view depends on a slow disk, and a view change only adds syncs. */
     private boolean hasFastQuorum() {
-        List<String> members = report == null ? List.of() : report.configuration().members();
+        List<String> members =
+                report == null ? List.of() : report.configuration().members();
         long fastCount = members.stream()
                 .filter(member -> replicaLoop.isReachable(member) && !replicaLoop.hasSlowDisk(member))
                 .count();

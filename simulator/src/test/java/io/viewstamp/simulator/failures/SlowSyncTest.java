@@ -24,8 +24,15 @@ class SlowSyncTest extends ScriptedFailureTest {
     /** Index 0 is the primary. */
     @ParameterizedTest
     @CsvSource({
-        "2400, 012, false", "2600, 012, false", "2600, 012, true", "2600, 01, false", "2600, 12, false",
-        "4500, 012, false", "4500, 012, true", "4500, 12, false", "4500, 1, true"
+        "2400, 012, false",
+        "2600, 012, false",
+        "2600, 012, true",
+        "2600, 01, false",
+        "2600, 12, false",
+        "4500, 012, false",
+        "4500, 012, true",
+        "4500, 12, false",
+        "4500, 1, true"
     })
     void groupWithoutAQuorumOfFastDisksKeepsServing(long syncMillis, String slowIndexes, boolean isPrimaryKilled) {
         startCluster();
@@ -42,7 +49,9 @@ class SlowSyncTest extends ScriptedFailureTest {
         for (int index = 0; index < 10; index++) {
             client.put("key", "value" + index);
             cluster.runForMillis(700);
-            assertThat(cluster.getStatus(backups.getFirst(), ScriptedClient.NAMESPACE).getServing()).isTrue();
+            assertThat(cluster.getStatus(backups.getFirst(), ScriptedClient.NAMESPACE)
+                            .getServing())
+                    .isTrue();
         }
         assertThat(countViewChanges()).isEqualTo(expectedCount);
     }
