@@ -2,6 +2,7 @@ package io.viewstamp.storage;
 
 import io.viewstamp.storage.Storage.CheckpointLoader;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class CheckpointReceiver<T> {
     private final CheckpointLoader<T> loader;
     private final GroupStorage group;
     private final Executor groupExecutor;
+    private final AtomicInteger queuedTaskCount = new AtomicInteger();
     private boolean verified;
     private boolean closed;
 
@@ -36,7 +38,7 @@ public final class CheckpointReceiver<T> {
     /** Runs {@code onWritten} once the chunk has left memory. */
     public void write(byte[] chunk, Runnable onWritten) {
         requireOpen();
-        store.execute(() -> {
+        executeTask(() -> {
             store.appendChunk(file, chunk, 0, chunk.length);
             runCallback(onWritten);
         });
@@ -45,7 +47,7 @@ public final class CheckpointReceiver<T> {
     /** Syncs, verifies and decodes the file in the background. The callback receives null if the file is invalid. */
     public void finish(Consumer<@Nullable T> callback) {
         requireOpen();
-        store.execute(() -> {
+        executeTask(() -> {
             T content = store.finishAndLoad(file, loader);
             runCallback(() -> {
                 verified = content != null;
@@ -70,6 +72,22 @@ public final class CheckpointReceiver<T> {
             closed = true;
             store.release(file);
         }
+    }
+
+    /** Returns true if this receiver is closed, and the background thread still holds its chunks or callbacks. */
+    public boolean isDiscarding() {
+        return closed && queuedTaskCount.get() > 0;
+    }
+
+    private void executeTask(TaskRunner.Task task) {
+        queuedTaskCount.incrementAndGet();
+        store.execute(() -> {
+            try {
+                task.run();
+            } finally {
+                queuedTaskCount.decrementAndGet();
+            }
+        });
     }
 
     private void runCallback(Runnable callback) {

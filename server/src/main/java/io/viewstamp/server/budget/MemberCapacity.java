@@ -53,9 +53,13 @@ public final class MemberCapacity {
         this.reachable = reachable;
     }
 
-    /** Returns false if this node is unreachable, or if no wait would open its window. */
+    /** Returns false if this node is unreachable or overcommitted, or if no short wait would open its window. */
     public boolean canFollowLog() {
-        return reachable && !cannotFreeLog();
+        return reachable && !cannotFreeLog() && !isOvercommitted();
+    }
+
+    public boolean isOvercommitted() {
+        return getReport().getPressure().getIsOvercommitted();
     }
 
     public boolean cannotFreeLog() {

@@ -381,6 +381,7 @@ public final class MemoryLedger {
                         .setLevel(plan.getPressureLevel())
                         .setCannotFreeLog(cannotFreeLog)
                         .setLacksDiskSpace(lacksDiskSpace)
+                        .setIsOvercommitted(plan.isOvercommitted())
                         .setAvailableWriteBytes(plan.getSpareBytes() / writerCount)
                         .setMaxWriteBytes(plan.getSettledSpareBytes() / writerCount)
                         .setRefusesEntries(accounts.values().stream().anyMatch(account -> account.refusesEntries)))

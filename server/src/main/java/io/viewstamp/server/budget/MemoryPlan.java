@@ -151,6 +151,12 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
                 : MemoryPressure.Level.NORMAL;
     }
 
+    /** Returns true once the writes that pass a closed window have used their margin beyond the exhaustion. */
+    boolean isOvercommitted() {
+        return usage.getTotalBytes() >= getThrottleBytes() + getPercent(2 * EXHAUSTION_PERCENT)
+                || usage.logBytes() >= getPercent(MAX_LOG_PERCENT + 2 * EXHAUSTION_PERCENT);
+    }
+
     /** Returns the window while checkpoints that are not decoded yet may take all the free memory. */
     long getLoadingWindowBytes() {
         return getPercent(1) / 4;

@@ -34,9 +34,9 @@ final class DownloadAdmission {
         this.nanoClock = nanoClock;
     }
 
-    /** Returns false if the offered file does not fit on the disk, or is known not to fit into the memory. */
-    synchronized boolean tryAcceptOffer(long fileBytes) {
-        boolean fits = ledger.canStoreFile(fileBytes) && tryReserve(fileBytes);
+    /** Returns false unless {@code canStart}, the offered file fits on the disk, and it may fit into the memory. */
+    synchronized boolean tryAcceptOffer(long fileBytes, boolean canStart) {
+        boolean fits = canStart && ledger.canStoreFile(fileBytes) && tryReserve(fileBytes);
         long nowNanos = nanoClock.getAsLong();
         if (!isRefusingOffers(nowNanos)) {
             refusingSinceNanos = nowNanos;

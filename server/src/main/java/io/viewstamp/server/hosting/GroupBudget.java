@@ -237,7 +237,8 @@ final class GroupBudget {
         long nowNanos = group.getNanoTime();
         transfers.onMessage(sender, message, group.getLog().getCheckpointOpNumber(), nowNanos);
         if (message instanceof Message.CheckpointOffer offer) {
-            return downloads.tryAcceptOffer(offer.sizeBytes()) ? message : null;
+            boolean canStart = ((GroupCheckpoints) group.getCheckpoints()).canStartDownload();
+            return downloads.tryAcceptOffer(offer.sizeBytes(), canStart) ? message : null;
         }
         // The replica appends nothing of a Prepare that leaves a gap, or that it has already.
         if (message instanceof Message.Prepare prepare) {

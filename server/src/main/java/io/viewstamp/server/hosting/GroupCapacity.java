@@ -63,11 +63,16 @@ final class GroupCapacity {
             return true;
         }
         essentialWindow.refill(ESSENTIAL_WINDOW_BYTES, nowNanos);
-        if (isEssential && isSmall && essentialWindow.isOpen()) {
+        if (isEssential && isSmall && essentialWindow.isOpen() && !needsOvercommittedMember()) {
             essentialWindow.charge(costBytes);
             return true;
         }
         return false;
+    }
+
+    private boolean needsOvercommittedMember() {
+        return getMembers().stream().anyMatch(MemberCapacity::isOvercommitted)
+                && (ledger.getMember(group.getNodeName()).isOvercommitted() || !isMajorityFollowingLog());
     }
 
     private @Nullable String findClosedWindow(long costBytes, boolean isSmall, long nowNanos) {

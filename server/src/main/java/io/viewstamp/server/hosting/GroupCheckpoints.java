@@ -32,6 +32,9 @@ final class GroupCheckpoints implements Checkpoints {
 
     private static final long CATCH_UP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Of a checkpoint that consists of shards. */
+    private static final int MAX_HEAP_TO_FILE_RATIO = 25;
+
     private static final long DOWNLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final HostedGroup group;
@@ -40,6 +43,7 @@ final class GroupCheckpoints implements Checkpoints {
     private final GroupLog log;
     private final MemoryLedger ledger;
     private boolean writing;
+    private @Nullable CheckpointReceiver<Runnable> lastReceiver;
     private boolean immediateLoadingRequired;
     private long measuredOpNumber;
     private long checkpointBytes;
@@ -224,11 +228,26 @@ final class GroupCheckpoints implements Checkpoints {
         immediateLoadingRequired = true;
     }
 
+    /** Returns false while background work holds memory that a download would need, and that it cannot release. */
+    boolean canStartDownload() {
+        if (lastReceiver != null && lastReceiver.isDiscarding()) {
+            return false;
+        }
+        StateLoader loader = group.getState().getLoader();
+        boolean isDecoding = loader != null && loader.isStarted() && loader.getPartialService() == null;
+        return !(writing || isDecoding) || canDuplicateState();
+    }
+
+    private boolean canDuplicateState() {
+        long undecodedBytes = group.getState().getLoader() == null ? 0 : MAX_HEAP_TO_FILE_RATIO * getCheckpointBytes();
+        return ledger.canDuplicate(
+                Math.max(undecodedBytes, group.getBudget().getUsage().getSnapshotBytes()));
+    }
+
     /** Drops the state that a download will replace, unless the node has memory for both. Its checkpoint and log stay. */
     private @Nullable StateLoader unloadUnlessBothFit() {
         HostedState state = group.getState();
-        if (state.isServing()
-                || ledger.canDuplicate(group.getBudget().getUsage().getSnapshotBytes())) {
+        if (state.isServing() || canDuplicateState()) {
             return null;
         }
         state.deferLoading(log.getCheckpointOpNumber(), false);
@@ -255,6 +274,7 @@ final class GroupCheckpoints implements Checkpoints {
             GroupService service = group.getState().loadService(content, hasRoom);
             return () -> group.getState().setService(service);
         });
+        lastReceiver = receiver;
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
         long startNanos = group.getNanoTime();
         replicaLoop.getDownloads().addDownload(sizeBytes, group::isRecovering, startNanos);

@@ -267,6 +267,49 @@ class MemoryPressureTest extends ScriptedFailureTest {
         cluster.waitUntil("the member has caught up", this::haveEqualCommitNumbers);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithAStalledCheckpointThatTheQuorumNeedsLimitsEphemeralPuts(boolean isPrimary) {
+        startCluster(LIMITS);
+        Command put = Command.newBuilder()
+                .setPut(PutRequest.newBuilder()
+                        .setKey(ByteString.copyFromUtf8("key"))
+                        .setValue(ByteString.copyFromUtf8(VALUE.substring(18_000)))
+                        .setSessionId(client.openSession().getId()))
+                .build();
+        String node = isPrimary ? primary : backups.getFirst();
+        cluster.getNode(node).stallCheckpoints(60_000);
+        cluster.getNode(backups.getLast()).kill();
+
+        client.startCalls(4000, 5, _ -> client.namespace.getRaw().execute(put));
+
+        assertThat(getUsedBytes(node, "log_bytes")).isLessThan(HEAP_BYTES / 2);
+        assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(HEAP_BYTES * 85 / 100);
+        cluster.runForMillis(60_000);
+        client.await(client.namespace.getRaw().execute(put));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithAStalledCheckpointQueuesAtMostOneDownload(boolean isWritingCheckpoint) {
+        startCluster(LIMITS);
+        putValues("key", 100);
+        cluster.runForMillis(5000);
+        ScriptedNode node = cluster.getNode(backups.getFirst());
+        node.stallCheckpoints(120_000);
+        Runnable overwrite = () -> IntStream.range(0, 4).forEach(_ -> putValues("key", 100));
+        if (isWritingCheckpoint) {
+            overwrite.run();
+        } else {
+            runDuringPause(backups.getFirst(), overwrite);
+        }
+        cluster.runForMillis(70_000);
+
+        assertThat(node.countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED)).isLessThanOrEqualTo(1);
+        cluster.runForMillis(50_000);
+        cluster.waitUntil("the member has caught up", this::haveEqualCommitNumbers);
+    }
+
     @Test
     void memberWithAStalledCheckpointDelaysWritesWhileTheQuorumNeedsIt() {
         startCluster(LIMITS);
