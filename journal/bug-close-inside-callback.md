@@ -11,3 +11,6 @@
 **Test.** `BlockingCallbackTest.closeInsideACallbackReturnsAndEndsTheSessionAfterIt`.
 
 **Cost.** None.
+
+**The same in `onLost`,** found by another tester by reading: a callback on a shard's `Leadership` did not count as one of the membership, so a close inside it waited for the release
+timeout, or for ever without forced release. All callbacks of a grant count now. Test: `BlockingCallbackTest.closeInsideTheOnLostOfAShardReturns`.

@@ -16,9 +16,10 @@ connection for each renewal was rejected too, because a frame that takes longer 
 
 **A second cause,** found by reading: a member at its limit of streams refused the stream of grants, as after a failover, and the client then ended the session.
 A session that only leads now continues without the stream. One that awaits grants reopens it with each renewal, and ends at the fourth
-refusal in a row, since it would otherwise keep grants that it does not know of.
+refusal in a row, since it would otherwise keep grants that it does not know of. Refusals within a quarter of the TTL count as one, because a tester saw that each
+campaign opens the stream too.
 
-**Test.** `SlowLinkTest.renewalBehindABacklogGetsAConnectionOfItsOwn` and the three cases after it; `GrantDeliveryTest.streamLimitAfterAFailoverDoesNotEndALeadership` and the two after it.
+**Test.** `SlowLinkTest.renewalBehindABacklogGetsAConnectionOfItsOwn` and the three cases after it; `GrantDeliveryTest.streamLimitAfterAFailoverDoesNotEndALeadership` and the three after it.
 
 **Cost.** A client used to have at most one connection per node. It now has a second one for as long as its renewals are late behind a backlog.
 A link whose own queue delays all connections by about half a TTL still ends a leadership.

@@ -183,6 +183,16 @@ class GrantDeliveryTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
+    void burstOfRefusedStreamsCountsAsOneRefusal() {
+        for (int index = 0; index < 10; index++) {
+            var unused = session.campaignAsync("e" + index, "worker");
+            a.take(WATCH_GRANTS).reject(FailureCode.LIMIT_EXCEEDED);
+        }
+
+        assertThat(session.isOpen()).isTrue();
+    }
+
+    @Test
     void candidateWithoutAStreamForATtlEndsItsSession() {
         CompletableFuture<Leadership> campaign = session.campaignAsync("e", "worker");
         a.takeCommand(CAMPAIGN).respondWithRevision(9);

@@ -20,6 +20,10 @@ final class GrantStream implements Completion {
 
     private final DefaultSession session;
     private int refusalCount;
+
+    /** Each campaign opens the stream too, so refusals before this time are not counted. */
+    private long nextCountedRefusalNanos;
+
     private @Nullable Call call;
 
     /** {@link Durations#NEVER} while the stream is not needed or waits for its first update. */
@@ -67,8 +71,13 @@ final class GrantStream implements Completion {
 
     @Override
     public void onFailure(Failure failure) {
+        long nowNanos = session.getContext().getNowNanos();
+        if (nowNanos >= nextCountedRefusalNanos) {
+            refusalCount++;
+            nextCountedRefusalNanos = nowNanos + session.getTtlNanos() / (MAX_REFUSAL_COUNT + 1);
+        }
         // A member at its limit of streams, as after a failover, still has the session.
-        if (failure.getCode() == FailureCode.LIMIT_EXCEEDED && ++refusalCount <= MAX_REFUSAL_COUNT) {
+        if (failure.getCode() == FailureCode.LIMIT_EXCEEDED && refusalCount <= MAX_REFUSAL_COUNT) {
             call = null;
             reopenNanos = 0;
         } else {
