@@ -12,3 +12,7 @@ had no such exception, and `ShardsTest` failed: a long-lived client could no lon
 **Test.** `ShardOptionsTest.joinOfASecondSetIsNotTheFirstJoinOfTheClient`.
 
 **Cost.** Concurrent first joins take one more round trip. For several namespaces, see [bug-takeover-across-namespaces.md](bug-takeover-across-namespaces.md).
+
+**A successor with an older session,** found by another tester by reading: if it first joined a set that was new, its incarnation was that session's generation, and it was refused in
+the set that it shared with its predecessor. From feature level 3, a first join outranks its instance id in all sets of the namespace, which costs one look-up per set.
+Test: `ShardContinuityTest.firstJoinOfANewSetOutranksAPredecessorWithALaterSession`.

@@ -195,7 +195,11 @@ final class ManagedShardSet extends ShardSet {
             return maxIncarnation;
         }
         // A process that never learns the result of this join sends the session's generation in its next one.
-        return Math.max(session.generation, worker == null ? 0 : worker.getIncarnation() + 1);
+        long incarnation = Math.max(session.generation, worker == null ? 0 : worker.getIncarnation() + 1);
+        // The process repeats this incarnation in the other sets, where its predecessor may have a later session.
+        return request.getInstanceId().isEmpty()
+                ? incarnation
+                : Math.max(incarnation, table.findHighestIncarnation(request) + 1);
     }
 
     private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {

@@ -45,6 +45,20 @@ final class ShardSets {
         return shardSets.size();
     }
 
+    /** Returns the highest incarnation of the instance id of {@code request} in any set, or 0. */
+    long findHighestIncarnation(JoinShardSetRequest request) {
+        long highestIncarnation = 0;
+        for (ShardSet shardSet : shardSets.values()) {
+            Worker worker = shardSet instanceof ManagedShardSet managedSet
+                    ? managedSet.workers.findWorker(request.getInstanceId(), request.getValue())
+                    : null;
+            if (worker != null) {
+                highestIncarnation = Math.max(highestIncarnation, worker.getIncarnation());
+            }
+        }
+        return highestIncarnation;
+    }
+
     List<ShardSet> getVisibleShardSets() {
         return shardSets.values().stream().filter(ShardSet::isVisible).toList();
     }

@@ -80,6 +80,21 @@ class ShardContinuityTest {
     }
 
     @Test
+    void firstJoinOfANewSetOutranksAPredecessorWithALaterSession() {
+        long successorSessionId = fleet.group.openSession(60_000);
+        TestFleet.Member predecessor = fleet.start(1).getFirst();
+        JoinShardSetRequest.Builder join = fleet.createJoin("w0").setSession(Requests.toSessionRef(successorSessionId));
+
+        long incarnation = fleet.group
+                .execute(Command.newBuilder().setJoinShardSet(join.clone().setShardSet("new")))
+                .getMembership()
+                .getIncarnation();
+        fleet.group.execute(Command.newBuilder().setJoinShardSet(join.setIncarnation(incarnation)));
+
+        assertThat(predecessor.replacedMemberId).isEqualTo(predecessor.membership.getMemberId());
+    }
+
+    @Test
     void firstJoinOutranksAPredecessorWhoseClockIsAhead() {
         fleet.join(fleet.createJoin("w0").setStartMicros(9000));
 
