@@ -2,7 +2,7 @@
 
 **Found by:** An independent tester (a model), and a developer (a model) who upgraded full nodes.
 
-**Symptom.** A node whose checkpoint stalled stayed behind, and exited with `OutOfMemoryError` a minute later. A full node also exited once as it restarted.
+**Symptom.** A node whose checkpoint stalled stayed behind, and exited with `OutOfMemoryError` a minute later. A full node also exited once as it restarted; that cause is inferred from the code, and one run after the fix passed.
 
 **Cause.** A download's chunks queued behind the stalled write. It failed after 15 s and began again, and the queued tasks retained each attempt's chunks and
 the state that it had unloaded. A restarted replica could also decode its own checkpoint beside a downloaded one, because it took the size of its file for that of its state.

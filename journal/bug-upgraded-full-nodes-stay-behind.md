@@ -19,3 +19,7 @@ A download may now fill a node as far as a log may, since a group that has used 
 
 **Cost.** Small shard sets, members and releasing shards stay undercounted until the feature level is 3, and afterwards as far as they existed then; only the
 correction after full collections notices that. A node that still runs 0.2.0 can exit during the upgrade, because its checkpoint of a full heap of shards does not fit.
+
+**Runs.** Three processes of 256 MiB that 0.2.0 had filled were upgraded one at a time, all killed and restarted, and one was wiped, without a failed overwrite:
+with 250,000 and 480,000 shards, 380,000 elections, 610,000 sessions, a million ephemeral keys, and keys of 500 KB. In the first run with ephemeral keys a node
+exited as it restarted; see [downloads](bug-downloads-behind-background-work.md).
