@@ -28,6 +28,9 @@ upgraded (`BackupTest.restoreWaitsForLocksIfTheCatalogMayNot`). A forced recover
 counted as a restore after a seal. Locks now also wait if the backup is older than the latest group of its name that ended without a seal, or that
 was deleted during its own wait for locks (`LockReplacementTest.restoreAfterTheDeletionOfASuccessorStillDelaysLocks`).
 
+**A lock of npm's `etcd3` that was held across the upgrade did not count,** as the same tester found. At the rise to level 3, each ephemeral key
+without a value now counts as a lock (`LifecycleTest.lockFromBeforeFeatureLevelThreeCountsWithItsTtl`).
+
 **Still open.** Three cases cannot be told from ones that must not wait:
 
 | Case | It is identical to |

@@ -36,6 +36,21 @@ final class GrantDelay {
         }
     }
 
+    /**
+     * Runs at the rise to feature level 3. The state does not tell which puts were conditional, but a key without a value
+     * holds no data, and is the lock of npm's etcd3.
+     */
+    static void recordEarlierLocks(NamespaceState state) {
+        for (Session session : state.sessions.getSessions()) {
+            if (session.ttlMillis > getMaxCountedTtlMillis(state)
+                    && state.keys.getSessionKeys(session.id).stream()
+                            .map(key -> Objects.requireNonNull(state.keys.tree.get(key.toByteArray())))
+                            .anyMatch(record -> Records.getValue(record).isEmpty())) {
+                state.sessions.maxLockTtlMillis = session.ttlMillis;
+            }
+        }
+    }
+
     /** An activation can add two holds, of which {@code addedHold} is the last. */
     static void startTimers(NamespaceState state, Hold addedHold, long nowNanos) {
         addedHold.pollTimer(nowNanos);

@@ -131,6 +131,9 @@ final class NamespaceState {
             }
         }
         if (entry.hasFeatureLevel()) {
+            if (!hasFeatureLevel(3) && entry.getFeatureLevel() >= 3) {
+                GrantDelay.recordEarlierLocks(this);
+            }
             raiseFeatureLevel(entry.getFeatureLevel());
             commitRevision();
         } else if (isActive()) {

@@ -96,6 +96,20 @@ class LifecycleTest {
     }
 
     @Test
+    void lockFromBeforeFeatureLevelThreeCountsWithItsTtl() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 2;
+        group.execute(activate(1, 0, 0));
+        group.execute(putEphemeral("truck", "", group.openSession(600_000)));
+        group.execute(putEphemeral("event", "data", group.openSession(3_600_000)));
+
+        group.supportedFeatureLevel = 3;
+
+        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
+                .isEqualTo(600_000);
+    }
+
+    @Test
     void sealFailsRequestsThatArrivedBeforeIt() {
         TestGroup group = TestGroup.createActive();
         long leaderId = group.openSession(2000);
