@@ -33,3 +33,14 @@ On three real nodes, 180 MB of values and a heap of 128 MB, no write succeeded f
 **Tests.** `LaggingMemberTest` and `UndersizedMemberTest`, which failed before. Without the exception for the primary, the first loses a committed entry.
 
 **Cost.** During an upgrade, a member of 0.2.0 leaves a group recovery to such a waiting member if that comes first, which never proposes.
+
+## After a group recovery
+
+**Found by** another independent tester (a model), who rebooted nodes at random around such a member: two outages lasted for the whole timeout of 70 s.
+
+**Cause.** The member had taken part in a group recovery, so each repeated `StartView` restarted its transfer. It always reported progress, and no other
+member proposed the next group recovery. The earlier tests had dropped that message, or rebooted only once.
+
+**Fix.** A stalled transfer ends the member's part in that group recovery.
+
+**Test.** `UndersizedMemberTest.namespaceServesAfterRandomReboots` failed two of four seeds before, and passed six after.

@@ -237,6 +237,8 @@ final class Recovering implements Role {
             if (transfer.isStalled()) {
                 transfer = null;
                 responses.clear();
+                // Each repeated StartView would restart the transfer, and this member would never be waiting.
+                responseMillis = NONE;
             }
         }
         if (retryTimer.pollExpired()) {

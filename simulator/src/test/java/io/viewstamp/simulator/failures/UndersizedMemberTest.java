@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.server.budget.ResourceLimits;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +44,22 @@ class UndersizedMemberTest extends ScriptedFailureTest {
             client.put("key0", node);
             assertThat(client.getValue("key799")).isEqualTo(VALUE);
         }
+    }
+
+    /** The undersized member takes part in group recoveries, whose log it can never fetch. */
+    @Test
+    void namespaceServesAfterRandomReboots() {
+        var random = new SplittableRandom(seed);
+        for (int round = 0; round < 30; round++) {
+            for (String node : cluster.getNodeNames()) {
+                if (random.nextBoolean()) {
+                    cluster.getNode(node).reboot();
+                }
+            }
+            client.put("key0", "value" + round);
+            cluster.runForMillis(random.nextInt(4_000));
+        }
+        assertThat(client.getValue("key799")).isEqualTo(VALUE);
     }
 
     @ParameterizedTest
