@@ -18,7 +18,7 @@ A LeaseRevoke spares only a later lease with the same id. That first fix missed 
 A third tester noticed that chosen lease ids, which can be short or negative, were not recognized. The deletion of a key such as `jobs/12`
 now applies at once only if the key does not have that lease, and otherwise takes the same path
 (`EtcdFaultTest.pendingDeletionKeepsALaterAcquisitionWithAChosenLease`). Unprotected are a deletion in a nested transaction or among
-more than 64 operations, and one for a short lease id in a transaction that also puts a leased key.
+more than 64 operations.
 
 **Why a call that is abandoned without a deadline or a cancellation is open.** Compare two runs, in both of which a client holds the
 lock, calls Lock again through node B, and has an Unlock on its connection to node A. In the first it sent the Unlock before that Lock, and the

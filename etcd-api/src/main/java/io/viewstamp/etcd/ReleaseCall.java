@@ -1,6 +1,7 @@
 package io.viewstamp.etcd;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
@@ -24,7 +25,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * A call that releases a lock. It can arrive after its client has given it up and has locked again under the same key, and
@@ -48,6 +48,10 @@ final class ReleaseCall {
 
     private final Keyspace keyspace;
     private final EtcdCall<?> call;
+
+    /** Continuations run outside the gRPC context of the call. */
+    private final Context callContext = Context.current();
+
     private int conflictCount;
     private long firstConflictNanos;
 
@@ -99,10 +103,11 @@ final class ReleaseCall {
     private CompletableFuture<TxnResponse> executeUnlessLocks(List<ByteString> keys, TxnOperation.Builder operation) {
         TxnRequest.Builder txn = TxnRequest.newBuilder().addSuccess(operation);
         keys.forEach(key -> txn.addComparesBuilder()
+                .setIsGuard(true)
                 .setKey(key)
                 .setOperator(Compare.Operator.NOT_EQUAL)
                 .setSessionId(parseLease(key)));
-        return keyspace.execute(Command.newBuilder().setTxn(txn))
+        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), callContext)
                 .thenApply(result -> result.getTxn().toBuilder()
                         .setRevision(result.getRevision())
                         .build());
@@ -111,25 +116,18 @@ final class ReleaseCall {
     /** The election of etcd's Go client and the lock of python-etcd3 are released with a transaction. */
     CompletableFuture<Etcd.TxnResponse> executeTxn(Etcd.TxnRequest request) {
         List<ByteString> keys = listDeletedCandidates(request);
-        boolean areLeasesShort = keys.stream().allMatch(ReleaseCall::hasShortLease);
-        // Within a comparison, a put would count as the acquisition of a lock.
-        if (keys.isEmpty() || (areLeasesShort && hasLeasedPut(request))) {
+        if (keys.isEmpty()) {
             return ReacquisitionCall.matchesRecipe(request)
                     ? ReacquisitionCall.executeTxn(keyspace, request)
                     : KeyCalls.executeTxn(keyspace, request, keyspace::executeAfterGrantDelay);
         }
-        if (!areLeasesShort) {
+        if (!keys.stream().allMatch(ReleaseCall::hasShortLease)) {
             return executeGuardedTxn(request, keys);
         }
         return executeUnlessLocks(keys, TxnOperation.newBuilder().setTxn(NativeRequests.toTxn(request)))
                 .thenCompose(result -> result.getSucceeded()
                         ? createResponse(result.getResults(0).getTxn(), result.getRevision())
                         : executeGuardedTxn(request, keys));
-    }
-
-    private static boolean hasLeasedPut(Etcd.TxnRequest request) {
-        return Stream.concat(request.getSuccessList().stream(), request.getFailureList().stream())
-                .anyMatch(operation -> operation.getPut().getLease() != 0);
     }
 
     private CompletableFuture<Etcd.TxnResponse> executeGuardedTxn(Etcd.TxnRequest request, List<ByteString> keys) {
@@ -172,6 +170,7 @@ final class ReleaseCall {
     private void addGuard(TxnRequest.Builder txn, KeyValue stored) {
         if (conflictCount == 0 || stored.getCreateRevision() == 0 || isLock(stored)) {
             txn.addComparesBuilder()
+                    .setIsGuard(true)
                     .setKey(stored.getKey())
                     .setOperator(Compare.Operator.LESS)
                     .setModRevision(stored.getModRevision() + 1)
@@ -289,7 +288,7 @@ final class ReleaseCall {
     }
 
     private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command) {
-        return call.confirmNotCancelled().thenCompose(_ -> keyspace.execute(command));
+        return call.confirmNotCancelled().thenCompose(_ -> keyspace.executeAfterGrantDelay(command, callContext));
     }
 
     private CompletableFuture<Etcd.TxnResponse> createResponse(TxnResponse response, long revision) {

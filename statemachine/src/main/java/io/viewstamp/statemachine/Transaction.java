@@ -72,7 +72,8 @@ final class Transaction implements ResumableTask<TxnResponse> {
             this.request = request;
             boolean comparesKey = isParentConditional;
             for (int index = 0; !comparesKey && index < request.getComparesCount(); index++) {
-                comparesKey = !request.getCompares(index).hasFence();
+                comparesKey = !request.getCompares(index).hasFence()
+                        && !request.getCompares(index).getIsGuard();
             }
             this.isConditional = comparesKey;
         }

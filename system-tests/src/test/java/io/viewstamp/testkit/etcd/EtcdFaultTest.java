@@ -521,6 +521,26 @@ class EtcdFaultTest {
                 .build();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"report/20270108", "report/12", "/locks/name"})
+    void guardOfADeletionMakesNoPutCountAsALock(String deletedKey) {
+        long delayMillis = keys.getInfo().getSuccessorDelayMillis();
+        Etcd.PutRequest.Builder put =
+                Etcd.PutRequest.newBuilder().setKey(copyFromUtf8("report")).setLease(client.grantLease(43_200));
+
+        client.call(
+                EtcdMethods.TXN,
+                Etcd.TxnRequest.newBuilder()
+                        .addSuccess(Etcd.RequestOp.newBuilder().setPut(put))
+                        .addSuccess(Etcd.RequestOp.newBuilder()
+                                .setDeleteRange(
+                                        Etcd.DeleteRangeRequest.newBuilder().setKey(copyFromUtf8(deletedKey))))
+                        .build());
+
+        assertThat(keys.get("report")).isPresent();
+        assertThat(keys.getInfo().getSuccessorDelayMillis()).isEqualTo(delayMillis);
+    }
+
     @Test
     void repeatedAcquisitionKeepsItsKeyAndItsResponses() {
         long lease = client.grantLease(600);
