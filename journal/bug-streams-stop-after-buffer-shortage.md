@@ -19,4 +19,8 @@ watcher's own puts. The credit normally arrives before the next response, so the
 **Tests.** `BufferShortageTest` and `PausedStreamTest`. The random simulator's events were too small to fill a window, so its phase `BUFFER_SHORTAGES` adds large
 ones. With both parts of the fix removed, `simulate --phase BUFFER_SHORTAGES` failed 10 of the seeds 1-13 (1-4, 6-9, 11 and 12).
 
+**A later fix delayed streams by up to a second.** It paused bulk streams while the buffers exceeded their budget, and left their resumption to the periodic
+pass. CI found this when another change shifted a seed; 8 of 20 seeds then failed. Each tick now resumes the connections that wait for buffers, in turn and only
+while there is room (`watchContinuesAsSoonAsExhaustedBuffersAreFree`).
+
 **Cost.** One pass over a group's streams per second.

@@ -261,6 +261,7 @@ final class Reads {
 
     /** A periodic confirmation lets a replica that is cut off notice it, and end its streams. */
     void tick() {
+        streams.resumeStreamsAwaitingBuffers();
         if (!streams.isEmpty() && state.isActive() && context.getNanoTime() - lastProbeNanos >= PROBE_INTERVAL_NANOS) {
             lastProbeNanos = context.getNanoTime();
             streams.resumePausedStreams();

@@ -28,6 +28,9 @@ final class StreamTable {
     /** Streams that are behind and whose caller was writable, in round-robin order. */
     private final LinkedHashSet<ResponseStream> catchUpQueue = new LinkedHashSet<>();
 
+    /** Callers with a stream that waits for the node's buffers, in round-robin order. */
+    private final LinkedHashSet<Caller> callersAwaitingBuffers = new LinkedHashSet<>();
+
     private final TimeSlicer<ResponseStream> catchUpSlicer;
     private int streamCount;
     private long requestBytes;
@@ -137,6 +140,7 @@ final class StreamTable {
 
     void onCallerClosed(Caller caller) {
         copyStreams(caller).forEach(this::removeStream);
+        callersAwaitingBuffers.remove(caller);
     }
 
     void onCallerWritable(Caller caller) {
@@ -144,7 +148,17 @@ final class StreamTable {
         catchUpSlicer.drainQueue();
     }
 
-    /** Resumes the streams that wait for the node's buffers, and bounds the delay of a lost notification. */
+    /** No notification reports that the node's buffers are free again, so each tick calls this. */
+    void resumeStreamsAwaitingBuffers() {
+        for (int count = callersAwaitingBuffers.size(); count > 0 && !callersAwaitingBuffers.isEmpty(); count--) {
+            if (!callersAwaitingBuffers.getFirst().hasBufferCapacity()) {
+                return;
+            }
+            onCallerWritable(callersAwaitingBuffers.removeFirst());
+        }
+    }
+
+    /** Bounds the delay of a lost notification. */
     void resumePausedStreams() {
         for (Caller caller : List.copyOf(streamsByCaller.keySet())) {
             if (caller.isWritable()) {
@@ -164,8 +178,16 @@ final class StreamTable {
         }
     }
 
-    private static boolean canSend(ResponseStream stream) {
-        return stream.caller.isWritable() && (!stream.isBulk || stream.caller.hasBufferCapacity());
+    /** If this returns false, a notification or a tick resumes the stream. */
+    private boolean canSend(ResponseStream stream) {
+        if (!stream.caller.isWritable()) {
+            return false;
+        }
+        if (stream.isBulk && !stream.caller.hasBufferCapacity()) {
+            callersAwaitingBuffers.add(stream.caller);
+            return false;
+        }
+        return true;
     }
 
     private void runCatchUpStep(ResponseStream stream) {

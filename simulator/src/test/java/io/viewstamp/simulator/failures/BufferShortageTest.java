@@ -61,6 +61,33 @@ class BufferShortageTest extends ScriptedFailureTest {
         assertThat(eventRevisions).containsExactly(revision, revision);
     }
 
+    @Test
+    void watchContinuesAsSoonAsExhaustedBuffersAreFree() {
+        startCluster();
+        long revision = client.put("key", "value");
+        List<ResourceBudget> budgets = cluster.getNodeNames().stream()
+                .map(node -> cluster.getNode(node).getBudget().getBuffers())
+                .toList();
+        long excessBytes = 2 * budgets.getFirst().getLimit();
+        // Two rounds within one second, so the periodic pass over all streams can end at most one of them.
+        for (int round = 0; round < 2; round++) {
+            List<Long> eventRevisions = new ArrayList<>();
+            budgets.forEach(buffers -> buffers.acquire(excessBytes));
+            client.startCalls(
+                    1,
+                    0,
+                    _ -> client.namespace.watchAsync(
+                            KeyRange.prefix("key"), revision, event -> eventRevisions.add(event.revision())));
+            cluster.runForMillis(100);
+            assertThat(eventRevisions).isEmpty();
+
+            budgets.forEach(buffers -> buffers.release(excessBytes));
+            cluster.runForMillis(100);
+
+            assertThat(eventRevisions).containsExactly(revision);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void streamsOfManyPausedClientsCatchUpWithinTheBudget(boolean observesShards) {
