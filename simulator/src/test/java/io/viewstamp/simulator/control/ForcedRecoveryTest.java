@@ -130,6 +130,8 @@ class ForcedRecoveryTest {
         cluster.runForMillis(15_000);
 
         assertThat(cluster.getStatus("n1", "default").getServing()).isTrue();
+        assertThat(cluster.getStatus("n1").getCatalog().getWaitingFor()).contains("remove those that are gone");
+        cluster.getNodeNames().subList(3, nodeCount).forEach(node -> cluster.run("n1", Requests.remove(node, false)));
         long groupId = cluster.run("n1", Requests.create("orders")).getRoute().getGroupId();
         assertThat(cluster.put(groupId, "key", "value")).isPositive();
     }
@@ -177,6 +179,20 @@ class ForcedRecoveryTest {
         assertThat(cluster.await(cluster.sendAdmin("n4", Requests.create("orders")))
                         .hasFailure())
                 .isTrue();
+    }
+
+    @Test
+    void replacedCatalogConfirmsNoGroupAlthoughItsMembersHostMostReplicas() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(7, 1);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n4"));
+        long groupId = cluster.getStatus("n1", "default").getGroupId();
+        cluster.runForMillis(1_000);
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        List.of("_catalog", "default").forEach(name -> cluster.run("n4", Requests.forceRecovery(name)));
+
+        assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
     }
 
     /** All groups are on n1, n2 and n3, and all nodes are down. */

@@ -26,7 +26,7 @@ import java.util.function.Function;
  *
  * <p>A forced recovery can replace a group while its majority is down, and that majority can restart behind a partition.
  * So a replica is <em>unconfirmed</em> until this process has merged the gossip state of a confirmed member of its group, or
- * that of a majority of all nodes, or until the catalog has confirmed the group. Failing these, the state of all its members
+ * that of a majority of all nodes, or until the catalog has confirmed the group. Failing these, the state of all members of a namespace
  * suffices, because a forced recovery stores its fence on the survivor. Replication and the control plane's requests
  * to the group are not affected, but an unconfirmed replica of the catalog runs no workflow and answers no look-up.
  */
@@ -220,19 +220,13 @@ public final class GroupSuspensions {
         GroupDescriptor group = context.directory().findDescriptor(groupId);
         // A replaced group can replace its survivor, so a later configuration does not suffice.
         List<String> loadedMembers = loadedMembersByGroupId.get(groupId);
-        if (group == null
-                || loadedMembers == null
-                || context.findCatalog() == null
-                || !repliedNodes.containsAll(loadedMembers)
-                || !repliedNodes.containsAll(group.members())) {
-            return false;
-        }
-        // The forced recovery of a catalog needs no survivor.
-        return !group.isCatalog()
-                || hasMajorityReplied(context.directory().getDescriptors().stream()
-                        .flatMap(descriptor -> descriptor.members().stream())
-                        .distinct()
-                        .toList());
+        // The forced recovery of a catalog needs no survivor, so all its members can have missed it.
+        return group != null
+                && !group.isCatalog()
+                && loadedMembers != null
+                && context.findCatalog() != null
+                && repliedNodes.containsAll(loadedMembers)
+                && repliedNodes.containsAll(group.members());
     }
 
     private boolean hasMajorityReplied(List<String> nodes) {

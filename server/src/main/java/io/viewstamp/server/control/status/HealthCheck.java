@@ -2,6 +2,7 @@ package io.viewstamp.server.control.status;
 
 import io.viewstamp.management.ClusterDirectory;
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.LocalReports;
 import io.viewstamp.server.api.NodeHealth;
@@ -112,7 +113,8 @@ public final class HealthCheck {
         if (local.getLoading()) {
             return "is loading its state";
         }
-        if (local.getUnconfirmed()) {
+        // Namespaces serve without the catalog, and restarts must go on while it waits for dead nodes.
+        if (local.getUnconfirmed() && !ControlPlane.isCatalogGroup(local.getGroupId())) {
             return "waits for a majority of all nodes";
         }
         if (primary == null) {
