@@ -17,9 +17,9 @@ member could tell the two apart, and it would end fault tolerance at a restart.
 `replacedMajorityOfAllNodesRefusesClientsAfterARestartBehindAPartition` is expected to fail.
 
 **Cost.** A group whose reachable members have all restarted together serves only once one of them reaches a majority of all
-nodes, the catalog, or [all members](bug-restart-waits-for-replaced-nodes.md).
+nodes, or the catalog.
 
-**Safety and availability conflict here.** If half or more of all nodes are down, and the catalog too, such a group with an absent member waits although it has its own
+**Safety and availability conflict here.** If half or more of all nodes are down, and the catalog too, such a group [waits](bug-restart-waits-for-replaced-nodes.md) although it has its own
 majority, so a namespace then depends on nodes that are not its members. The loss of the catalog's majority alone causes no wait,
 and neither does a failover or a restart of one member at a time. It was rejected to let half of the nodes suffice: a forced recovery would then need more than half, and 0.2.0 recovers with three of six.
 

@@ -7,20 +7,22 @@ from 0.2.0, whose members confirm nothing.
 **Cause.** The [confirmation after a restart](bug-replaced-majority-serves.md) and `node remove` both needed a majority of all nodes, and dead
 nodes count until they are removed.
 
-**Fix.** After 2 s without a majority, replies from all members of the configuration on disk confirm a group, because a forced recovery stores
-its fence on the survivor. The catalog's recovery needs no survivor, so the catalog still needs a majority, but its wait makes no node unready.
-`node remove` accepts a quorum of the catalog instead of a majority, for an unreachable node that no group includes.
+**Fixed in part.** `node remove` accepts a quorum of the catalog instead of a majority, for an unreachable node that no group includes. That ends
+the wait, and `status` names it (`ForcedRecoveryTest.removalOfReplacedNodesEndsTheWaitOfAnIncompleteGroup`).
 
-**Failed attempt.** With the current members instead of those on disk, a replaced group served once it had replaced its survivor
-(`ForcedRecoveryTest.nodeThatKeptRunningDoesNotConfirmAReplacedGroupByJoiningIt`).
+**Still open.** The wait itself. The restarted nodes cannot tell dead nodes from ones that have force-recovered their groups behind a partition,
+so only a set that intersects the nodes of every forced recovery may confirm them.
 
-**Second failed attempt.** The catalog was confirmed by all its members and a majority of the nodes that host any replica. That set need not
-intersect the majority of a forced recovery, and an independent tester (a model) had a replaced catalog confirm a replaced namespace, which lost a write
-(`ForcedRecoveryTest.replacedCatalogConfirmsNoGroupAlthoughItsMembersHostMostReplicas`).
+**Failed attempt.** Replies from all members of the configuration on disk confirmed a group, since a forced recovery stores its fence on the
+survivor. Both reported cases then passed. An independent tester (a model) lost acknowledged writes in three ways, each with three of seven nodes, and
+the rule was removed:
 
-**Tests.** `ForcedRecoveryTest.completeGroupsServeAfterARestartAlthoughTheOtherNodesAreDead` and `removalOfReplacedNodesEndsTheWaitOfAnIncompleteGroup`.
+| Case | Test in `ForcedRecoveryTest` |
+|---|---|
+| The catalog's recovery needs no survivor. The old catalog confirmed itself, and then a replaced namespace. | `replacedCatalogConfirmsNoGroupAlthoughItsMembersHostMostReplicas` |
+| The group had replaced the survivor before the forced recovery, on its side of the partition. | `groupThatReplacedItsSurvivorBeforeTheForcedRecoveryRefusesClients` |
+| The group replaced the survivor after its return, and one member restarted again. | None of its own |
 
-**Cost.** After such a restart, creation, deletion, restore and the list of namespaces wait until enough dead nodes are removed.
-A replaced group serves again, as in 0.2.0, if all its members restart behind one partition and none has the fence: the operator had removed
-them all, the survivor was wiped, or the group replaced its survivor before a second restart. Their disks and messages are those of the case above.
-`removedMembersRefuseClientsAfterARestartBehindAPartition` is expected to fail.
+The rule also let a group serve whose members had all been removed (`removedMembersRefuseClientsAfterARestartBehindAPartition`).
+
+**Test.** `ForcedRecoveryTest.completeGroupsServeAfterARestartAlthoughTheOtherNodesAreDead` is expected to fail.

@@ -78,7 +78,7 @@ public final class ClusterController implements ControlPlane {
     @Override
     public void start(Map<String, byte[]> records, List<HostedReplica> replicas) {
         acceptor.restore(records);
-        replicas.forEach(suspensions::onReplicaLoaded);
+        replicas.forEach(suspensions::onReplicaChanged);
         manager.start(
                 records, replicas.stream().map(ReplicaAdapter::toLocalReplica).toList());
         replicas.forEach(catalogHost::onReplicaChanged);

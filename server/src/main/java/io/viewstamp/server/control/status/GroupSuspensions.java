@@ -10,10 +10,8 @@ import io.viewstamp.server.control.rpc.ControlProto.Survey;
 import io.viewstamp.server.control.rpc.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,15 +24,14 @@ import java.util.function.Function;
  *
  * <p>A forced recovery can replace a group while its majority is down, and that majority can restart behind a partition.
  * So a replica is <em>unconfirmed</em> until this process has merged the gossip state of a confirmed member of its group, or
- * that of a majority of all nodes, or until the catalog has confirmed the group. Failing these, the state of all members of a namespace
- * suffices, because a forced recovery stores its fence on the survivor. Replication and the control plane's requests
+ * that of a majority of all nodes, or until the catalog has confirmed the group. Replication and the control plane's requests
  * to the group are not affected, but an unconfirmed replica of the catalog runs no workflow and answers no look-up.
  */
 public final class GroupSuspensions {
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final long REPEAT_DELAY_MILLIS = 250;
-    /** Before the catalog is asked or the members suffice. A majority usually replies sooner, and may know more. */
-    private static final long FALLBACK_DELAY_MILLIS = 2_000;
+    /** The nodes usually reply sooner, so that a restart of the cluster adds no load to the catalog. */
+    private static final long CATALOG_DELAY_MILLIS = 2_000;
 
     private static final int MAX_NODES_PER_POLL = 8;
 
@@ -45,13 +42,11 @@ public final class GroupSuspensions {
     private final Set<Long> localGroupIds = new HashSet<>();
     private final Set<Long> retiredGroupIds = new HashSet<>();
     private final Set<Long> unconfirmedGroupIds = new TreeSet<>();
-    private final Map<Long, List<String>> loadedMembersByGroupId = new HashMap<>();
     // The nodes that have replied since the latest replica started.
     private final Set<String> repliedNodes = new HashSet<>();
     // The nodes with a call in progress, or with one that has just ended.
     private final Set<String> polledNodes = new HashSet<>();
     private boolean polling;
-    private long fallbackNanos;
     private long nextCatalogPollNanos;
     private boolean catalogPollRunning;
 
@@ -76,21 +71,11 @@ public final class GroupSuspensions {
         localGroupIds.add(groupId);
     }
 
-    /** Called for each replica that this process has found on its disk. */
-    public void onReplicaLoaded(HostedReplica replica) {
-        if (replica.report().status() != ReplicaStatus.RETIRED) {
-            loadedMembersByGroupId.put(
-                    replica.groupId(), replica.report().configuration().members());
-        }
-        onReplicaChanged(replica);
-    }
-
     /** A replaced group can add any node as a member, so what this process has heard earlier confirms no new replica. */
     public void onReplicaChanged(HostedReplica replica) {
         long groupId = replica.groupId();
         if (replica.report().status() == ReplicaStatus.RETIRED) {
             retiredGroupIds.add(groupId);
-            loadedMembersByGroupId.remove(groupId);
         } else if (retiredGroupIds.remove(groupId)) {
             localGroupIds.remove(groupId);
         }
@@ -101,10 +86,9 @@ public final class GroupSuspensions {
         unconfirmedGroupIds.add(groupId);
         repliedNodes.clear();
         repliedNodes.add(context.identity().name());
-        fallbackNanos = context.scheduler().computeDeadline(FALLBACK_DELAY_MILLIS);
         if (!polling) {
             polling = true;
-            nextCatalogPollNanos = fallbackNanos;
+            nextCatalogPollNanos = context.scheduler().computeDeadline(CATALOG_DELAY_MILLIS);
             context.scheduler().schedule(0, () -> pollNodes(0));
         }
         updateSuspension(groupId);
@@ -133,11 +117,6 @@ public final class GroupSuspensions {
 
     private void pollNodes(int maxNonMemberCount) {
         checkMajority();
-        if (context.scheduler().isExpired(fallbackNanos)) {
-            List.copyOf(unconfirmedGroupIds).stream()
-                    .filter(this::haveMembersReplied)
-                    .forEach(this::confirmGroup);
-        }
         polling = !unconfirmedGroupIds.isEmpty();
         if (!polling) {
             return;
@@ -173,7 +152,7 @@ public final class GroupSuspensions {
                         Futures.ignoreFailure(Futures.invoke(() -> catalogConfirmer.apply(groupIds))),
                         confirmedIds -> {
                             catalogPollRunning = false;
-                            nextCatalogPollNanos = context.scheduler().computeDeadline(FALLBACK_DELAY_MILLIS);
+                            nextCatalogPollNanos = context.scheduler().computeDeadline(CATALOG_DELAY_MILLIS);
                             confirmedIds.orElse(List.of()).forEach(this::confirmGroup);
                         },
                         _ -> {});
@@ -209,28 +188,12 @@ public final class GroupSuspensions {
     }
 
     private void checkMajority() {
+        List<String> nodes = context.getNodeNames();
         // A node without a catalog has yet to learn which nodes exist.
-        if (context.findCatalog() != null && hasMajorityReplied(context.getNodeNames())) {
+        if (context.findCatalog() != null
+                && 2 * nodes.stream().filter(repliedNodes::contains).count() > nodes.size()) {
             List.copyOf(unconfirmedGroupIds).forEach(this::confirmGroup);
         }
-    }
-
-    /** Nodes that have died and been replaced still count toward a majority, and must not stop a complete group. */
-    private boolean haveMembersReplied(long groupId) {
-        GroupDescriptor group = context.directory().findDescriptor(groupId);
-        // A replaced group can replace its survivor, so a later configuration does not suffice.
-        List<String> loadedMembers = loadedMembersByGroupId.get(groupId);
-        // The forced recovery of a catalog needs no survivor, so all its members can have missed it.
-        return group != null
-                && !group.isCatalog()
-                && loadedMembers != null
-                && context.findCatalog() != null
-                && repliedNodes.containsAll(loadedMembers)
-                && repliedNodes.containsAll(group.members());
-    }
-
-    private boolean hasMajorityReplied(List<String> nodes) {
-        return 2 * nodes.stream().filter(repliedNodes::contains).count() > nodes.size();
     }
 
     private void confirmGroup(long groupId) {

@@ -2,7 +2,6 @@ package io.viewstamp.server.control.status;
 
 import io.viewstamp.management.ClusterDirectory;
 import io.viewstamp.management.GroupDescriptor;
-import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.LocalReports;
 import io.viewstamp.server.api.NodeHealth;
@@ -113,8 +112,7 @@ public final class HealthCheck {
         if (local.getLoading()) {
             return "is loading its state";
         }
-        // Namespaces serve without the catalog, and restarts must go on while it waits for dead nodes.
-        if (local.getUnconfirmed() && !ControlPlane.isCatalogGroup(local.getGroupId())) {
+        if (local.getUnconfirmed()) {
             return "waits for a majority of all nodes";
         }
         if (primary == null) {
