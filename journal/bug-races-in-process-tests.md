@@ -12,8 +12,11 @@
 | `CommandsTest`, fields of `status` | A late node is suspect for a moment | Waits for one status with all fields |
 | `AddressChangeTest` | A late status or handshake ended the test | Every read must fail, and one must name the cluster id |
 | `ResourceFailureTest`, large listing | The listing could end before the first write | Every listing must be consistent, and one must overlap a write |
-| `ClientClusterTest`, restore | A deletion that waits for 20 s had a timeout of 30 s | 2 minutes |
 | `ShardsTest`, partitioned worker | A shell had 450 ms to release its shard | A TTL of 10 s instead of 3 s |
 | `ViewstampClusterTest`, cut-off leader | A session of 2 s could expire before the fault | 8 s |
 
 `ElectTest` and `ExampleWorkersTest` keep their TTL of 3 s, because the time that it leaves the watchdog is what they check. A stall of about half a second can still fail them.
+
+**Review** by a developer (a model) who wrote none of these changes. A timeout of 2 minutes for the deletion in `ClientClusterTest` was undone. Its 30 s had
+exposed [a restarted wait](bug-deletion-wait-restarts.md) of 31 s, which the longer timeout would accept. `ShardsTest` and `ViewstampClusterTest` keep all their
+assertions, but no longer show that a TTL of 3 s or 2 s suffices.

@@ -204,8 +204,7 @@ class ClientClusterTest {
             client.getAdmin().backupNamespace("restored", output, progress -> {});
         }
 
-        // The deletion waits for the TTL of the session.
-        client.getAdmin().withTimeout(TIMEOUT).deleteNamespace("restored");
+        client.getAdmin().deleteNamespace("restored");
         assertThatThrownBy(() -> restored.get("key0")).isInstanceOf(NamespaceNotFoundException.class);
         cluster.getAdmin().restoreNamespace("restored", 3, file, progress -> {});
 
