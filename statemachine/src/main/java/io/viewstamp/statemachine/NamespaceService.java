@@ -205,7 +205,10 @@ public final class NamespaceService implements GroupService {
         try {
             RequestValidator.validate(request, caller);
         } catch (RequestException exception) {
-            if (primary != null && request.getBodyCase() == Request.BodyCase.WRITE) {
+            // After any other code, a client may conclude that the writes behind this one have not executed.
+            FailureCode code = exception.getFailure().getCode();
+            boolean isFinalResult = code == FailureCode.INVALID_ARGUMENT || code == FailureCode.LIMIT_EXCEEDED;
+            if (isFinalResult && primary != null && request.getBodyCase() == Request.BodyCase.WRITE) {
                 primary.skipRequestNumber(request.toMessage().getWrite());
             }
             throw exception;

@@ -9,6 +9,7 @@ import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.Request;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +22,21 @@ class InvalidWriteTest {
                 .setRequestNumber(requestNumber)
                 .setLowestPendingNumber(1);
         return request;
+    }
+
+    /** A client infers from this refusal that the writes behind it were not applied either. */
+    @Test
+    void deniedWriteKeepsItsSuccessorsFromExecuting() {
+        TestGroup group = TestGroup.createActive();
+        long clientId = group.execute(Command.newBuilder().setRegisterClient(Empty.getDefaultInstance()))
+                .getClientId();
+        group.isCallerNode = false;
+        Request.Builder seal = createPut(clientId, 1, "key");
+        seal.getWriteBuilder().getCommandBuilder().getSealBuilder();
+
+        assertThat(group.send(seal).getOnlyResponse().getFailure().getCode()).isEqualTo(FailureCode.PERMISSION_DENIED);
+        assertThat(group.call(createPut(clientId, 2, "key")).getFailure().getCode())
+                .isEqualTo(FailureCode.OUT_OF_ORDER);
     }
 
     @ParameterizedTest

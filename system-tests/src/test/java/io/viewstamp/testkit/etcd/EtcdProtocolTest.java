@@ -16,6 +16,7 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -85,6 +86,24 @@ class EtcdProtocolTest {
     @AfterEach
     void closeClient() {
         client.close();
+    }
+
+    @Test
+    @ExpectedFailure("A transaction just below the request limit is refused if it deletes keys that may be locks")
+    void transactionBelowTheRequestLimitMayDeleteNumberedKeys() {
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        for (int index = 0; index < 2; index++) {
+            txn.addSuccessBuilder()
+                    .getPutBuilder()
+                    .setKey(copyFromUtf8("large" + index))
+                    .setValue(ByteString.copyFrom(new byte[700_000]));
+        }
+        for (int index = 1; index <= 60; index++) {
+            txn.addSuccessBuilder().getDeleteRangeBuilder().setKey(copyFromUtf8("k".repeat(2500) + "/" + index));
+        }
+
+        assertThat(catchThrowable(() -> client.call(EtcdMethods.TXN, txn.build())))
+                .isNull();
     }
 
     @Test

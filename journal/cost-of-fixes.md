@@ -1,0 +1,49 @@
+# What the fixes of 0.3.0 cost
+
+Each bug's file has its own cost. This file has their sum, against 0.2.0.
+
+## Failover and capacity
+
+Each series ran both versions alternately, three times, on a VM with 32 AMD EPYC cores that ran nothing else:
+
+```sh
+bin/viewstamp-test bench capacity --duration 2s --warm-up 10s
+bin/viewstamp-test bench forlane-third --warm-up 33 --duration 8 --faults kill,pause --outage 5 --recovery 12
+```
+
+| Figure | Series 1: 0.2.0 | ace19dba | Series 2: 0.2.0 | 88eed620 |
+|---|---|---|---|---|
+| Failover p99 after a kill (ms) | 150, 93, 136 | 156, 143, 119 | 168, 166, 80 | 209, 114, 176 |
+| After a pause (ms) | 139, 111, 113 | 404, 411, 464 | 258, 160, 125 | 167, 127, 129 |
+| From the killed node's return until all groups are healthy (s) | 9.7, 7.6, 9.1 | 8.3, 9.0, 14.3 | 12.3, 10.0, 7.3 | 14.1, 9.8, 10.1 |
+| The worst p99 after that return (ms) | 17, 15, 19 | 23, 29, 30 | 67, 28, 15 | 168, 28, 33 |
+| Thousand ops/s at p99 10 ms | 238, 327, 576 | 463, 507, 518 | 243, 137, 339 | 204, 266, 263 |
+| Thousand ops/s saturated | 725, 1,352, 1,474 | 1,097, 1,046, 1,227 | 778, 799, 1,400 | 841, 631, 1,085 |
+| View changes in `capacity` | 1, 10, 2 | 8, 1, 5 | 0, 2, 11 | 9, 7, 15 |
+
+No run had a violation or an expired session, and no call failed in a fault. In the first four runs of series 2, the host took 1.6 to 6.5 cores at times.
+
+- ace19dba [tolerated single pauses](bug-short-pauses-change-views.md). That tripled the failover after a pause and left the view changes, so it was undone.
+- The ranges of the failover after a kill and of the capacity overlap, and three runs cannot separate them. The best saturated rate is 17% and 22% below that of
+  0.2.0, so a cost of that size is possible.
+- A node's return probably disturbs clients more: the p99 is higher in five of six pairs.
+
+## Usable memory
+
+One node received keys with values of 1 KiB until it refused them; one run each.
+
+| Heap | Keys in 0.2.0 | In 0.3.0 |
+|---|---|---|
+| 256 MiB | 160,700 | 129,000 |
+| 1 GiB | 693,200 | 692,600 |
+
+## Availability
+
+These waits are new. Each prevents a wrong answer or a crash.
+
+| Situation | Wait |
+|---|---|
+| A group's members restart while half or more of the nodes are down | [Until more nodes run](bug-replaced-majority-serves.md) |
+| A restore into a new cluster | [5 minutes for etcd locks](bug-lock-outlasts-replacement.md), instead of 60 s |
+| The deletion of a namespace with a long lock | That lock's TTL, up to 24 hours |
+| A member that the majority needs cannot write a checkpoint | All writes, also sessions and elections, once its memory is used up |
