@@ -8,6 +8,7 @@ import io.viewstamp.protocol.FinishRestoreRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a backup knows the locks of a group that was lost without a survivor. */
@@ -37,6 +38,49 @@ class UnsealedSourceTest {
         long backupRevision = cluster.put(replaceLostGroup(true), "key", "value");
 
         assertThat(cluster.campaign(deleteAndRestore(backupRevision), 1_000)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void recoveredCatalogWaitsForTheLocksOfAGroupThatItsPredecessorReplaced(
+            boolean usesForcedRecovery, boolean inheritsSuccessor) {
+        long backupRevision = cluster.put(createNamespace(), "key", "value");
+        long expiryMillis = cluster.getNowMillis() + LOCK_TTL_MILLIS;
+        replaceLostGroup(usesForcedRecovery);
+        if (inheritsSuccessor) {
+            cluster.run("n1", Requests.move("orders", "n4", "n5", "n6"));
+            recoverCatalog();
+        } else {
+            deleteNamespace();
+            recoverCatalog();
+            createNamespace();
+        }
+
+        long groupId = deleteAndRestore(backupRevision);
+
+        cluster.runForMillis(expiryMillis - cluster.getNowMillis());
+        assertThat(cluster.campaign(groupId, 1_000)).isZero();
+        cluster.runForMillis(LOCK_TTL_MILLIS);
+        assertThat(cluster.campaign(groupId, 1_000)).isPositive();
+    }
+
+    @Test
+    void recoveredCatalogRestoresItsOwnGroupAtOnceWithHigherTokens() {
+        createNamespace();
+        long earlierRevision = cluster.put(replaceLostGroup(true), "key", "value");
+        deleteNamespace();
+        recoverCatalog();
+        long backupRevision = cluster.put(createNamespace(), "key", "value");
+
+        assertThat(backupRevision).isGreaterThan(earlierRevision);
+        assertThat(cluster.campaign(deleteAndRestore(backupRevision), 1_000)).isGreaterThan(backupRevision);
+    }
+
+    private void recoverCatalog() {
+        cluster.runForMillis(2_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        cluster.run("n1", Requests.forceRecovery("_catalog"));
     }
 
     private long createNamespace() {

@@ -254,6 +254,22 @@ final class NamespaceDeletion {
         return result;
     }
 
+    /** Returns the revision below which a backup may know locks that this deletion has not waited for, or 0. */
+    private long computeUnsealedRevisionLimit(NamespaceRecord record) {
+        ActiveGroup active = record.getActive();
+        if (active.getSeal().getEstimated()) {
+            return active.getSeal().getRevision();
+        }
+        // The start revision and the lock delay of an inherited group were lost with its catalog.
+        if (active.getSeal().getLockDelayPending() || store.isInherited(active.getGroupId())) {
+            return active.getSeal().getRevision() + 1;
+        }
+        // A rebuilt catalog does not know how the groups before its first one of this name have ended.
+        return store.isRebuilt() && record.getSealedRevision() == 0
+                ? active.getActivation().getStartRevision()
+                : 0;
+    }
+
     /** Stores the remaining time, not a deadline, because the clocks of two primaries are unrelated. */
     private void runWaitStep(Entry entry, long deadlineNanos, CompletableFuture<Entry> result) {
         if (!entry.record().hasActive()) {
@@ -273,12 +289,10 @@ final class NamespaceDeletion {
                         context.directory().setDeletionWaitMillis(active.getGroupId(), 0);
                         update = RequestHistory.addRequest(
                                 entry.record(), active.getRequestToken(), active.getGroupId());
-                        if (active.getSeal().getEstimated()) {
-                            update.setUnsealedRevisionLimit(active.getSeal().getRevision());
-                        } else if (active.getSeal().getLockDelayPending()) {
-                            update.setUnsealedRevisionLimit(active.getSeal().getRevision() + 1);
-                        }
                         update.clearActive()
+                                .setUnsealedRevisionLimit(Math.max(
+                                        update.getUnsealedRevisionLimit(),
+                                        computeUnsealedRevisionLimit(entry.record())))
                                 .setSealEstimated(active.getSeal().getEstimated())
                                 .setSealedRequestToken(active.getRequestToken())
                                 .setSealedRevision(
