@@ -22,7 +22,7 @@ backup did not know.
 
 **The wait at level 1 ran only on an upgraded primary of the catalog.** A rerun on real processes gave a second holder after 7 s, as did a run
 with that primary moved to the node of 0.1.0. The client now waits before a restore if a node has level 1 and any member of the catalog is not
-upgraded (`BackupTest.restoreWaitsForLocksIfTheCatalogMayNot`). A forced recovery under such a primary still runs only the released code.
+upgraded (`BackupTest.restoreWaitsForLocksIfTheCatalogMayNot`). A forced recovery under such a primary [is refused](bug-forced-recovery-under-outdated-catalog.md).
 
 **A second restore skipped the wait for locks.** An independent tester (a model) restored a lost namespace, deleted it, and restored it again, which
 counted as a restore after a seal. Locks now also wait if the backup is older than the latest group of its name that ended without a seal, or that

@@ -25,4 +25,5 @@ the rule was removed:
 
 The rule also let a group serve whose members had all been removed (`removedMembersRefuseClientsAfterARestartBehindAPartition`).
 
-**Test.** `ForcedRecoveryTest.completeGroupsServeAfterARestartAlthoughTheOtherNodesAreDead` is expected to fail.
+**Test.** `ForcedRecoveryTest.completeGroupsServeAfterARestartAlthoughTheOtherNodesAreDead` and, for the upgrade,
+`GroupSuspensionsTest.upgradedMemberOfACompleteGroupServesAlthoughTheOtherNodesAreDead` are expected to fail.

@@ -90,6 +90,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

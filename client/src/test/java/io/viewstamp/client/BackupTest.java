@@ -134,6 +134,33 @@ class BackupTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "0, alive, orders, true",
+        "1, alive, orders, true",
+        "1, dead, orders, true",
+        "1, removed, orders, false",
+        "1, alive, _catalog, false",
+        "2, alive, orders, false"
+    })
+    void forcedRecoveryIsRefusedWhileANodeWouldNotDelayLocks(
+            int featureLevel, String nodeState, String namespace, boolean expectsRefusal) {
+        ClusterStatus.Builder mixed = ClusterStatus.newBuilder();
+        mixed.addNodesBuilder().setName("n1").setState("alive").setFeatureLevel(3);
+        mixed.addNodesBuilder().setName("n2").setState(nodeState).setFeatureLevel(featureLevel);
+        status = mixed.build();
+
+        if (expectsRefusal) {
+            assertThatThrownBy(() -> client.getAdmin().forceRecovery(namespace))
+                    .isInstanceOf(NotAppliedException.class)
+                    .hasMessageContaining("[n2]");
+        } else {
+            client.getAdmin().forceRecovery(namespace);
+        }
+
+        assertThat(adminRequests).hasSize(expectsRefusal ? 0 : 1);
+    }
+
     @Test
     void damagedFileIsRefusedBeforeAnythingChanges() throws IOException {
         byte[] original = Files.readAllBytes(file);

@@ -8,6 +8,7 @@ import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Page;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.core.routing.AdminCall;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
@@ -18,10 +19,12 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceNames;
 import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetQuotaRequest;
@@ -31,6 +34,7 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +93,25 @@ final class DefaultAdmin implements Admin {
                 .setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(quotaBytes))
                 .build();
         Blocking.call(() -> namespace.getRaw().execute(command));
+    }
+
+    /** Checks the feature levels here, because a node of an earlier release does not. The catalog has no locks. */
+    @Override
+    public Route forceRecovery(String namespace) {
+        if (NamespaceNames.isValid(namespace)) {
+            List<String> outdatedNodes = getLocalStatus().getNodesList().stream()
+                    .filter(node ->
+                            !node.getState().equals("removed") && node.getFeatureLevel() <= FeatureLevel.INITIAL)
+                    .map(NodeStatus::getName)
+                    .toList();
+            if (!outdatedNodes.isEmpty()) {
+                throw ViewstampException.of(
+                        FailureCode.FAILED_PRECONDITION,
+                        "a forced recovery could give a lock a second holder, because the nodes " + outdatedNodes
+                                + " are reported with feature level 1; upgrade each node of version 0.1.0, or remove it if it is gone");
+            }
+        }
+        return Admin.super.forceRecovery(namespace);
     }
 
     @Override

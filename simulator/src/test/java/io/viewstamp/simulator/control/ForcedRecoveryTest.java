@@ -3,9 +3,11 @@ package io.viewstamp.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
@@ -87,6 +89,57 @@ class ForcedRecoveryTest {
                         .getFailure()
                         .getCode())
                 .isEqualTo(FailureCode.UNAVAILABLE);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A member of 0.2.0 or earlier serves its replaced group if it becomes the primary behind a partition")
+    void unconfirmedBackupKeepsAPrimaryOfAnEarlierReleaseFromServingAReplacedGroup() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1, NodeOptions.DEFAULT.withFeatureLevel(2));
+        cluster.run("n1", Requests.move("_catalog", "n3", "n4", "n5"));
+        long groupId = createNamespaceAndKillMajority(cluster);
+        cluster.run("n3", Requests.forceRecovery("orders"));
+        assertRefusalBehindPartition(cluster, groupId, "n1", "n2");
+        String primary = cluster.getStatus("n1", "orders").getPrimary();
+
+        cluster.getNode(primary).clearSuspension(groupId);
+
+        assertThat(cluster.offer(groupId, List.of(primary), Requests.put("key", "lost"))
+                        .hasFailure())
+                .as("the primary of the earlier release refuses")
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recoveryIsNotForwardedToACatalogPrimaryThatWouldNotWaitForLocks(int catalogLevel) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
+        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
+        upgradeNodes(cluster, FeatureLevel.CURRENT, "n3");
+        upgradeNodes(cluster, catalogLevel, "n4", "n5", "n6");
+        long groupId = createNamespaceAndKillMajority(cluster);
+
+        assertThat(cluster.runExpectingFailure(
+                        "n3",
+                        Requests.forceRecovery("orders").setTimeoutMillis(100_000),
+                        FailureCode.FAILED_PRECONDITION))
+                .contains("n1, n2", "upgrade");
+
+        assertThat(cluster.getStatus("n3", "orders").getGroupId()).isEqualTo(groupId);
+        upgradeNodes(cluster, 2, "n4", "n5", "n6");
+        List.of("n1", "n2").forEach(node -> cluster.run("n3", Requests.remove(node, false)));
+        long newGroupId =
+                cluster.run("n3", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        assertThat(cluster.getValues(newGroupId, "key")).containsExactly("value");
+    }
+
+    private static void upgradeNodes(ScriptedCluster cluster, int featureLevel, String... nodes) {
+        for (String node : nodes) {
+            cluster.getNode(node).setFeatureLevel(featureLevel);
+            cluster.getNode(node).kill();
+            cluster.getNode(node).start();
+            cluster.runForMillis(3_000);
+        }
     }
 
     @Test

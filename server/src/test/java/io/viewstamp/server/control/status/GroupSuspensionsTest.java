@@ -23,15 +23,16 @@ import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.NodeRpc;
 import io.viewstamp.server.control.rpc.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,7 @@ class GroupSuspensionsTest {
     private static final List<String> MEMBERS = List.of("n1", "n2", "n3");
 
     private final Map<String, ControlMessage> callsByNode = new HashMap<>();
+    private final List<String> nodeNames = new ArrayList<>(List.of("n1", "n2", "n3", "n4", "n5"));
     private final DataPlane dataPlane = createFake(DataPlane.class);
     private final Scheduler scheduler = new Scheduler(dataPlane);
     private final NodeRpc rpc = new NodeRpc("n1", dataPlane, scheduler, createFake(NodeRpc.Receiver.class));
@@ -98,6 +100,17 @@ class GroupSuspensionsTest {
         assertThat(group.deleted()).isTrue();
     }
 
+    @Test
+    @ExpectedFailure("An upgraded member waits while half of the known nodes are dead, although all members run")
+    void upgradedMemberOfACompleteGroupServesAlthoughTheOtherNodesAreDead() {
+        nodeNames.add("n6");
+
+        answerPoll("n2", createMemberReply());
+        answerPoll("n3", createMemberReply());
+
+        assertThat(suspensions.isUnconfirmed(GROUP_ID)).isFalse();
+    }
+
     private static SurveyReply.Builder createMemberReply() {
         return SurveyReply.newBuilder().addReplicas(ReplicaState.newBuilder().setGroupId(GROUP_ID));
     }
@@ -129,7 +142,7 @@ class GroupSuspensionsTest {
             case "getSuccessorIds" -> List.of();
             case "summarizeGossip" -> ByteString.copyFromUtf8("summary");
             case "getMembers" ->
-                Stream.of("n1", "n2", "n3", "n4", "n5")
+                nodeNames.stream()
                         .map(name -> new Member(
                                 name,
                                 name + ":1",
