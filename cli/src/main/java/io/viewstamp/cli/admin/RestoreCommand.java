@@ -5,6 +5,7 @@ import io.viewstamp.cli.command.ExitCode;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
 import io.viewstamp.client.NamespaceNotFoundException;
+import io.viewstamp.client.UnavailableException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.Route;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +36,9 @@ public final class RestoreCommand extends TransferCommand {
             names = "--skip-existing",
             description = "With --all: leave the namespaces that exist unchanged, and restore the others.")
     boolean skipExisting;
+
+    /** The listed namespaces that did not answer, so that each may be in use, lost or being deleted. */
+    private final List<String> unavailableNamespaces = new ArrayList<>();
 
     @Override
     protected int run(ViewstampClient client) {
@@ -72,6 +77,12 @@ public final class RestoreCommand extends TransferCommand {
                                 + " namespaces; to continue, repeat the command with --skip-existing. Namespace "
                                 + backup.getKey() + " failed: " + e.getMessage());
             }
+        }
+        if (!unavailableNamespaces.isEmpty()) {
+            throw new CommandException(
+                    restoredCount == 0 ? ExitCode.UNAVAILABLE : ExitCode.OUTCOME_UNKNOWN,
+                    "restored " + restoredCount + " namespaces and skipped " + unavailableNamespaces
+                            + ", which exist but are unavailable; see: viewstamp status");
         }
     }
 
@@ -115,13 +126,16 @@ public final class RestoreCommand extends TransferCommand {
         return filesByNamespace;
     }
 
-    /** The list includes such a namespace until its name is free, and its restore waits for that. */
-    private static boolean isBeingDeleted(ViewstampClient client, String namespace) {
+    /** The list includes such a namespace until its name is free, and its restore waits for that. Records an unavailable one. */
+    private boolean isBeingDeleted(ViewstampClient client, String namespace) {
         try {
             var _ = client.getNamespace(namespace).get("any");
             return false;
         } catch (NamespaceNotFoundException _) {
             return true;
+        } catch (UnavailableException _) {
+            unavailableNamespaces.add(namespace);
+            return false;
         }
     }
 }
