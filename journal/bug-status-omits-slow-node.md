@@ -5,7 +5,7 @@
 **Cause.** The survey behind `status` gave each node 1 s, whatever the failure detector knew about it.
 
 **Fix.** After that second, the survey keeps waiting for a node while the failure detector considers it reachable: for half of the
-request's timeout, and at most 3 s. A node that needs longer is still shown as unreachable. The run with 600 nodes was not repeated.
+request's timeout, and at most 3 s. A node that needs longer is [shown as unresponsive](bug-status-offers-recovery-for-slow-disks.md). The run with 600 nodes was not repeated.
 
 **Test.** `ControlLimitsTest.statusWaitsForASlowNode`.
 

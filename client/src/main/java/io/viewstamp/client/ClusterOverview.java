@@ -21,7 +21,7 @@ public record ClusterOverview(long clusterId, List<Node> nodes, List<Group> name
     /**
      * One replica.
      *
-     * @param status normal, view_change, recovering, transitioning, learner or unreachable
+     * @param status normal, view_change, recovering, transitioning, learner, unresponsive or unreachable
      */
     public record Member(String node, String status) {}
 

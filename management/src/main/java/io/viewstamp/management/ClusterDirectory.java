@@ -28,6 +28,9 @@ public interface ClusterDirectory {
     /** Also returns true for a node that counts as failed only while its slow disk syncs. */
     boolean isResponding(String node);
 
+    /** Returns true if the process of {@code node} appears to run, even with a stalled disk or event loop. */
+    boolean isRunning(String node);
+
     /**
      * Chooses the members of a new group, its primary first. The choice counts as load on this node until a descriptor
      * of {@code namespace} appears or some seconds pass, so balance is best if one node places all concurrent creations.

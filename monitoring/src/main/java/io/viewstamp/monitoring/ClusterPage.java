@@ -150,10 +150,7 @@ final class ClusterPage {
                     "<td class='number'>{}<td class='number'>{}<td class='number'>{}<td class='note'>{}",
                     getRequestRate(group),
                     group.getEpoch(),
-                    group.getMembersList().stream()
-                                    .allMatch(member -> member.getStatus().equals("unreachable"))
-                            ? "unknown"
-                            : group.getView(),
+                    group.getMembersList().stream().noneMatch(ClusterPage::hasReplied) ? "unknown" : group.getView(),
                     group.getGroupId());
         }
         html.append("</table></div>");
@@ -177,6 +174,10 @@ final class ClusterPage {
                     member.getNode(),
                     describeStatus(member));
         }
+    }
+
+    static boolean hasReplied(MemberStatus member) {
+        return !member.getStatus().equals("unreachable") && !member.getStatus().equals("unresponsive");
     }
 
     static String describeStatus(MemberStatus member) {

@@ -72,7 +72,7 @@ final class NamespacePage {
                     member.getNode().equals(group.getPrimary()) ? ", primary" : "");
             for (long value :
                     List.of(member.getEpoch(), member.getView(), member.getOpNumber(), member.getCommitNumber())) {
-                html.append("<td class='number'>{}", member.getStatus().equals("unreachable") ? "" : value);
+                html.append("<td class='number'>{}", ClusterPage.hasReplied(member) ? value : "");
             }
         }
         html.append("</table></div>");

@@ -139,6 +139,12 @@ public final class FailureDetector {
                 && peer.lastHeartbeatNanos - peer.stallStartNanos >= durationNanos;
     }
 
+    /** Returns true if the heartbeats of {@code node} arrive in time, and report a stalled disk or event loop. */
+    public boolean isReportingStall(String node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.stalled && peer.promisedNanos > 0 && host.getNanoTime() - peer.deadlineNanos < 0;
+    }
+
     public boolean hasSlowDisk(String node) {
         return slowDiskNodes.contains(node);
     }

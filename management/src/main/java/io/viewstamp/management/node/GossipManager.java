@@ -229,6 +229,11 @@ public final class GossipManager implements Manager {
     }
 
     @Override
+    public boolean isRunning(String node) {
+        return cluster.isReachable(node) || detector.isReportingStall(node);
+    }
+
+    @Override
     public List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
         return selector.chooseMembers(namespace, replicaCount, replicaBytes);
     }

@@ -27,7 +27,7 @@ public record ClusterView(
      */
     static final long REPLICA_WEIGHT = 256L << 20;
 
-    boolean isReachable(String node) {
+    public boolean isReachable(String node) {
         return membership.getState(node) == State.ALIVE && !detector.isFailed(node);
     }
 

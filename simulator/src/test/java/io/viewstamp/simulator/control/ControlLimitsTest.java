@@ -3,8 +3,13 @@ package io.viewstamp.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlLimitsTest {
     @Test
@@ -45,6 +50,53 @@ class ControlLimitsTest {
 
         assertThat(cluster.getStatus("n1", "default").getMembersList())
                 .map(MemberStatus::getStatus)
-                .doesNotContain("unreachable");
+                .doesNotContain("unreachable", "unresponsive");
+    }
+
+    @Test
+    void statusReportsARunningNodeThatRepliesTooLateAsUnresponsive() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+
+        cluster.getNode("n3").stallReplicaLoop(0, 10_000);
+
+        assertThat(getMemberStatus(cluster.getStatus("n1", "default"), "n3")).isEqualTo("unresponsive");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statusOffersForcedRecoveryOnlyOnceTheMembersWithStalledDisksHaveStopped(boolean hasDeadMember) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        cluster.run("n1", Requests.transferPrimary("default", "n2"));
+        long groupId = cluster.getStatus("n1", "default").getGroupId();
+        List.of("n2", "n3").forEach(node -> cluster.getNode(node).stallDisk(20_000));
+        var _ = cluster.send("n2", Requests.put("key", "value").setGroupId(groupId));
+        cluster.runForMillis(1_000);
+        if (hasDeadMember) {
+            cluster.getNode("n3").kill();
+        }
+        cluster.runForMillis(5_000);
+
+        NamespaceStatus stalled = cluster.getStatus("n1", "default");
+
+        assertThat(stalled.getRemedy()).isEmpty();
+        assertThat(stalled.getWaitingFor()).contains("n2", "n3", "disk");
+        assertThat(getMemberStatus(stalled, "n2")).isEqualTo("unresponsive");
+
+        Stream.of("n2", "n3")
+                .map(cluster::getNode)
+                .filter(ScriptedNode::isRunning)
+                .forEach(ScriptedNode::kill);
+        cluster.runForMillis(5_000);
+        NamespaceStatus stopped = cluster.getStatus("n1", "default");
+        assertThat(stopped.getRemedy()).contains("force-recover");
+        assertThat(getMemberStatus(stopped, "n2")).isEqualTo("unreachable");
+    }
+
+    private static String getMemberStatus(NamespaceStatus status, String node) {
+        return status.getMembersList().stream()
+                .filter(member -> member.getNode().equals(node))
+                .findFirst()
+                .orElseThrow()
+                .getStatus();
     }
 }

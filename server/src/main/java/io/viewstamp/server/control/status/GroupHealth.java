@@ -52,6 +52,9 @@ public final class GroupHealth {
 
     public NamespaceStatus describe() {
         NamespaceStatus.Builder status = describeReplicas("unreachable");
+        status.getMembersBuilderList().stream()
+                .filter(member -> isUnresponsive(member.getNode()))
+                .forEach(member -> member.setStatus("unresponsive"));
         if (status.getPrimary().isEmpty()) {
             explainOutage(status);
         } else {
@@ -185,6 +188,7 @@ public final class GroupHealth {
                 .filter(node -> !survey.hasReplied(node) && !(lost.contains(node) && isDeclaredOnAllMembers(node)))
                 .toList();
         String absentNames = String.join(", ", absent);
+        List<String> unresponsive = absent.stream().filter(this::isUnresponsive).toList();
         if (isLost()) {
             status.setWaitingFor("an operator: " + String.join(", ", lost) + " have lost their state, and only "
                             + toleratedCount + " of " + members.size() + " members may")
@@ -197,6 +201,11 @@ public final class GroupHealth {
                     countMembers(ReplicaState.Status.RECOVERING) > 0
                             ? "the recovery of its members"
                             : "the state transfer into epoch " + epoch);
+        } else if (!unresponsive.isEmpty()) {
+            // Either remedy would discard the state of a member that still has it.
+            status.setWaitingFor(
+                    absentNames + " to reply: the process still appears to run on " + String.join(", ", unresponsive)
+                            + "; check the disk and the load there, and stop a node that cannot be repaired");
         } else if (Stream.concat(lost.stream(), absent.stream()).distinct().count() <= toleratedCount) {
             status.setWaitingFor(absentNames + " to return: too few members have recovered to continue without "
                             + (absent.size() == 1 ? "it" : "them")
@@ -210,6 +219,10 @@ public final class GroupHealth {
                                     + " so run it only if that data is permanently lost")
                     .setRemedy(forceCommand);
         }
+    }
+
+    private boolean isUnresponsive(String node) {
+        return !survey.hasReplied(node) && context.directory().isRunning(node);
     }
 
     /** A member that was down during {@code node remove --lost} keeps waiting until the command is repeated. */
