@@ -38,6 +38,11 @@ public interface ManagerHost {
     /** Returns how late the timers of this node's slowest event loop run at present. */
     long getLoopDelayNanos();
 
+    /** Returns true while this node transfers its primaries because no checkpoint frees its logs. */
+    default boolean cannotFreeLog() {
+        return false;
+    }
+
     /** Returns the traffic of the replicas with {@code node} since the previous call. */
     Traffic pollTraffic(String node);
 

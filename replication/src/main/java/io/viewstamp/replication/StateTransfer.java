@@ -101,6 +101,8 @@ final class StateTransfer {
             if (stage(reply.firstOpNumber(), reply.entries(), reply.commitNumber())) {
                 advance();
             }
+        } else if (message instanceof NewState reply) {
+            onEarlierReply(reply);
         } else if (message instanceof CheckpointOffer offer
                 && offer.transferId() == id
                 && offer.opNumber() > getStagedOpNumber()
@@ -109,6 +111,30 @@ final class StateTransfer {
             stagedAfterOpNumber = state.getCommitNumber();
             context.discardDownload();
             context.download = new CheckpointDownload(context, source, offer.opNumber(), offer.sizeBytes());
+        }
+    }
+
+    /**
+     * Uses the committed entries of a reply to an earlier transfer, which are the same in every view. On a slow link this
+     * transfer's reply is queued behind that one, and may likewise arrive only after the next view change.
+     */
+    private void onEarlierReply(NewState reply) {
+        long commitNumber = Math.min(reply.commitNumber(), targetOpNumber);
+        int committedCount = Math.clamp(
+                commitNumber + 1 - reply.firstOpNumber(), 0, reply.entries().size());
+        if (committedCount > 0
+                && !isDownloading()
+                && stage(reply.firstOpNumber(), reply.entries().subList(0, committedCount), commitNumber)) {
+            advance();
+        }
+    }
+
+    /** Requires a StartView of the source in the current view. It overtakes queued replies, and may complete the log. */
+    void onStartView(StartView startView) {
+        if (!isComplete()
+                && !isDownloading()
+                && stage(startView.firstOpNumber(), startView.entries(), startView.commitNumber())) {
+            advance();
         }
     }
 

@@ -68,6 +68,8 @@ final class ViewChange implements Role {
             case StartView startView -> {
                 if (transfer == null && context.isPrimary(sender)) {
                     transfer = StateTransfer.fetchStartedView(context, startView);
+                } else if (transfer != null && context.isPrimary(sender)) {
+                    transfer.onStartView(startView);
                 }
             }
             default -> {

@@ -3,14 +3,18 @@ package io.viewstamp.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No timeout discards the progress of a view change, a recovery or a repair for good. */
 class SlowDeviceTest extends ScriptedGroupTest {
     private static final List<String> REPAIRED_MEMBERS = List.of("A", "B", "D");
+    private static final String LARGE_COMMAND = "x".repeat(1 << 20);
 
     @ParameterizedTest
     @CsvSource({"ABC, 1600, true", "ABC, 4000, true", "ABC, 1600, false", "ABC, 4000, false", "ABCDE, 4000, true"})
@@ -54,6 +58,91 @@ class SlowDeviceTest extends ScriptedGroupTest {
         group.deliverHeld();
         assertThat(b.serving).isTrue();
         assertThat(group.countEvents(ProtocolEvent.PRIMARY_STEPPED_DOWN)).isZero();
+    }
+
+    /** C lacks the log. It is a backup in views 1, 4 and so on, and the primary in views 2, 5 and so on. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void viewChangeEndsAlthoughEachLargeReplyArrivesInALaterView(long firstView) {
+        queueLargeReplies(firstView, firstView + 3);
+
+        changeViewAfterEachLargeReply();
+        assertThat(group.findPrimary()).isNotNull();
+        group.assertConverges(LARGE_COMMAND, "y");
+    }
+
+    @Test
+    @ExpectedFailure("A restarted transfer discards the entries that its source does not know to be committed")
+    void viewChangeEndsAlthoughLargeUncommittedEntriesArriveInALaterView() {
+        commitWithoutC(LARGE_COMMAND);
+        requestLogInViews(1, 4);
+
+        changeViewAfterEachLargeReply();
+        assertThat(group.findPrimary()).isNotNull();
+    }
+
+    private void changeViewAfterEachLargeReply() {
+        for (int round = 0; round < 6; round++) {
+            // Decoding a large reply can pause a node for so long that the view changes.
+            if (deliverThroughLargeReply()) {
+                raiseView(b, "C", b.replica.getReport().view() + 3);
+            }
+            group.run(500);
+        }
+    }
+
+    @Test
+    void backupJoinsAViewAfterTheFirstOfSeveralQueuedReplies() {
+        queueLargeReplies(1, 4, 7);
+
+        assertThat(deliverThroughLargeReply()).isTrue();
+        group.run(1_000);
+        assertThat(b.serving).isTrue();
+        group.deliverHeld();
+        group.assertConverges(LARGE_COMMAND, "y");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void ignoresUncommittedEntriesInTheReplyToAnEarlierTransfer(long view) {
+        queueLargeReplies(view);
+        var reply = (Message.NewState) group.held.getFirst().envelope().message();
+        List<byte[]> entries = new ArrayList<>(reply.entries());
+        entries.set((int) (reply.commitNumber() + 1 - reply.firstOpNumber()), "discarded".getBytes(UTF_8));
+        var earlierReply =
+                new Message.NewState(reply.transferId() + 1, reply.firstOpNumber(), entries, reply.commitNumber());
+
+        c.replica.onMessage("B", new Envelope(0, 0, ReplicaContext.NO_INCARNATION, earlierReply));
+        group.deliverHeld();
+        group.assertConverges(LARGE_COMMAND, "y");
+    }
+
+    private void queueLargeReplies(long... views) {
+        commitWithoutC(LARGE_COMMAND);
+        commitWithoutC("y");
+        requestLogInViews(views);
+    }
+
+    /** Kills A, and lets C request the log from B in each of {@code views}. Bulk messages are held from then on. */
+    private void requestLogInViews(long... views) {
+        group.holdRule = packet -> packet.envelope().message().isBulk();
+        a.kill();
+        for (long view : views) {
+            raiseView(b, "C", view);
+        }
+    }
+
+    /** Delivers held messages in order, and returns true after the first one that contains a large command. */
+    private boolean deliverThroughLargeReply() {
+        while (!group.held.isEmpty()) {
+            TestGroup.Packet packet = group.held.removeFirst();
+            group.deliver(packet);
+            if (packet.envelope().message() instanceof Message.NewState reply
+                    && reply.entries().stream().anyMatch(entry -> entry.length >= LARGE_COMMAND.length())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The learner fetches 4 MiB per sync, so with 400 ms it is slower than the clients. */

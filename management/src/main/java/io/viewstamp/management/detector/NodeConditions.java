@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
 
 /**
  * Measures this node's delays, and keeps those that its peers report in their heartbeats. A node is <em>impaired</em> if
- * it is reachable but would be a slow primary: a replica is loading or recovering, or its loops or syncs are slow.
+ * it is reachable but would be a slow primary: a replica is loading or recovering, it cannot free its logs, or its loops
+ * or syncs are slow.
  */
 public final class NodeConditions {
     private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -91,7 +92,7 @@ public final class NodeConditions {
         putReport(
                 ownName,
                 NodeCondition.newBuilder()
-                        .setLoading(hasLoadingReplica.getAsBoolean())
+                        .setLoading(hasLoadingReplica.getAsBoolean() || host.cannotFreeLog())
                         .setWarmingUp(nowNanos - startNanos < WARM_UP_NANOS)
                         .setLoopDelayMillis(loopDelays.computePercentileMillis())
                         .setSyncDelayMillis(syncDelays.computePercentileMillis())

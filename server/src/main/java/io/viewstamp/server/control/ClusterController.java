@@ -216,6 +216,11 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
+        public boolean cannotFreeLog() {
+            return dataPlane.getLedger().cannotFreeLog();
+        }
+
+        @Override
         public Traffic pollTraffic(String node) {
             Traffic otherwise = dataPlane.pollAwaited(node) ? Traffic.AWAITED : Traffic.NONE;
             return dataPlane.pollReceived(node) ? Traffic.RECEIVED : otherwise;
