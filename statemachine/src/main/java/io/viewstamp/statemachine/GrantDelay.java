@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,15 +39,16 @@ final class GrantDelay {
 
     /**
      * Runs at the rise to feature level 3. The state does not tell which puts were conditional, but a key without a value
-     * holds no data, and is the lock of npm's etcd3.
+     * may be the lock of npm's etcd3. It may also be a marker, so its whole TTL counts only until its session ends.
      */
     static void recordEarlierLocks(NamespaceState state) {
         for (Session session : state.sessions.getSessions()) {
-            if (session.ttlMillis > getMaxCountedTtlMillis(state)
+            if (session.ttlMillis > Limits.MAX_LOCK_TTL_MILLIS
                     && state.keys.getSessionKeys(session.id).stream()
                             .map(key -> Objects.requireNonNull(state.keys.tree.get(key.toByteArray())))
                             .anyMatch(record -> Records.getValue(record).isEmpty())) {
-                state.sessions.maxLockTtlMillis = session.ttlMillis;
+                state.sessions.earlierLockSessionIds.add(session.id);
+                state.sessions.maxLockTtlMillis = Limits.MAX_LOCK_TTL_MILLIS;
             }
         }
     }
@@ -131,10 +133,9 @@ final class GrantDelay {
     private static long computeForLongLocks(NamespaceState state) {
         return !state.sessions.hasLongSessions()
                 ? 0
-                : state.keys
-                        .lockKeys
-                        .getSessionIds()
-                        .longStream()
+                : LongStream.concat(
+                                state.keys.lockKeys.getSessionIds().longStream(),
+                                state.sessions.earlierLockSessionIds.longStream())
                         .mapToObj(sessionId -> state.sessions.findSession(sessionId, 0))
                         .filter(Objects::nonNull)
                         .mapToLong(session -> session.ttlMillis)

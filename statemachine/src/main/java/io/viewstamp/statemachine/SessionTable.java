@@ -8,6 +8,8 @@ import io.viewstamp.statemachine.format.LateSessions;
 import io.viewstamp.statemachine.format.SessionState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.TreeMap;
@@ -30,6 +32,9 @@ final class SessionTable {
 
     /** From feature level 3: the longest TTL of any session that has acquired a lock, also if it has ended. */
     long maxLockTtlMillis;
+
+    /** The open sessions that {@link GrantDelay#recordEarlierLocks} has found. */
+    final LongSet earlierLockSessionIds = new LongOpenHashSet(0);
 
     /** A lower bound of the total time for which primaries have served. */
     long servingClockMillis;
@@ -112,6 +117,7 @@ final class SessionTable {
     void removeSession(Session session) {
         clearIdle(session);
         sessions.remove(session.id);
+        earlierLockSessionIds.remove(session.id);
         orderedSessions.markEnded(session);
         sessionCountsByTtl.computeIfPresent(session.ttlMillis, (_, count) -> count == 1 ? null : count - 1);
     }
@@ -148,6 +154,7 @@ final class SessionTable {
         boolean capturedIncomplete = areLateMarksIncomplete;
         long capturedNextId = nextSessionId;
         long capturedLockTtlMillis = maxLockTtlMillis;
+        LongSet capturedLockSessionIds = new LongOpenHashSet(earlierLockSessionIds);
         long capturedClockMillis = servingClockMillis;
         Session[] captured = orderedSessions.toArray(new Session[0]);
         long[] idleSinceMillis = new long[captured.length];
@@ -165,6 +172,7 @@ final class SessionTable {
                         .setGeneration(captured[index].generation)
                         .setTtlMillis(captured[index].ttlMillis)
                         .setReacquisitionRevision(reacquisitionRevisions[index])
+                        .setHasEarlierLock(capturedLockSessionIds.contains(captured[index].id))
                         .setIdleSinceMillis(idleSinceMillis[index]));
             }
         };
@@ -179,6 +187,9 @@ final class SessionTable {
             Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis());
             session.idleSinceMillis = state.getIdleSinceMillis();
             session.reacquisitionRevision = state.getReacquisitionRevision();
+            if (state.getHasEarlierLock()) {
+                earlierLockSessionIds.add(session.id);
+            }
             idleSessionCount += session.isIdle() ? 1 : 0;
             addSession(session);
         }

@@ -110,6 +110,30 @@ class LifecycleTest {
     }
 
     @Test
+    void emptyKeyFromBeforeFeatureLevelThreeCountsOnlyUntilItsSessionEnds() throws IOException {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 2;
+        group.execute(activate(1, 0, 0));
+        Request.Builder getInfo = Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance());
+        long sessionId = group.openSession(43_200_000);
+        group.execute(putEphemeral("marker", "", sessionId));
+        group.supportedFeatureLevel = 3;
+        group.runTicks(5000, group::runUntilIdle);
+        group.execute(putEphemeral("event", "data", group.openSession(3_600_000)));
+        group.restoreBackup();
+        group.swapPrimary();
+        assertThat(group.call(getInfo).getGetNamespaceInfo().getSuccessorDelayMillis())
+                .isEqualTo(43_200_000);
+
+        group.execute(revokeSession(sessionId));
+
+        assertThat(group.call(getInfo).getGetNamespaceInfo().getSuccessorDelayMillis())
+                .isEqualTo(300_000);
+        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
+                .isEqualTo(60_000);
+    }
+
+    @Test
     void sealFailsRequestsThatArrivedBeforeIt() {
         TestGroup group = TestGroup.createActive();
         long leaderId = group.openSession(2000);
