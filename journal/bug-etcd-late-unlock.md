@@ -12,12 +12,12 @@ the same.
 call is not cancelled and the key is unchanged. A cancellation precedes the PING's acknowledgement, so the acquisition
 that was read existed while the client still waited. Resign and the deletion of a key that ends with a lease id, as in the Go
 client's mutex, take the same path. So does a flat transaction with such a deletion, which a second tester showed to be missing.
-A LeaseRevoke spares only a later lease with the same id. That first fix missed acquisitions that
+A LeaseRevoke spared only a later lease with the same id. That first fix missed acquisitions that
 [leave the key unchanged](bug-etcd-stuck-release.md).
 
 A third tester noticed that chosen lease ids, which can be short or negative, were not recognized. The deletion of a key such as `jobs/12`
 now applies at once only if the key does not have that lease, and otherwise takes the same path
-(`EtcdFaultTest.pendingDeletionKeepsALaterAcquisitionWithAChosenLease`). Unprotected are a deletion in a nested transaction or among
+(`EtcdFaultTest.pendingDeletionKeepsALaterAcquisitionWithAChosenLease`). A [later fix](bug-etcd-late-revocation.md) covers LeaseRevoke, and a deletion in a nested transaction or among
 more than 64 operations.
 
 **Why a call that is abandoned without a deadline or a cancellation is open.** Compare two runs, in both of which a client holds the

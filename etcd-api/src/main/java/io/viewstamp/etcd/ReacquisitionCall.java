@@ -1,6 +1,7 @@
 package io.viewstamp.etcd;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
@@ -50,10 +51,10 @@ final class ReacquisitionCall {
     }
 
     /** The rewrite names its session, because a full node admits only ephemeral keys. */
-    private static TxnRequest.Builder createTxn(Etcd.TxnRequest request) {
+    private static TxnRequest.Builder createRewrite(Etcd.TxnRequest request) {
         ByteString key = request.getCompare(0).getKey();
         long lease = findLease(request);
-        TxnRequest.Builder rewrite = TxnRequest.newBuilder()
+        return TxnRequest.newBuilder()
                 .addCompares(Compare.newBuilder().setKey(key).setSessionId(lease))
                 .addSuccess(TxnOperation.newBuilder()
                         .setPut(PutRequest.newBuilder()
@@ -61,18 +62,27 @@ final class ReacquisitionCall {
                                 .setSessionId(lease)
                                 .setKeepValue(true)
                                 .setReacquiresLock(true)));
-        return NativeRequests.toTxn(request)
-                .addFailure(0, TxnOperation.newBuilder().setTxn(rewrite));
     }
 
     static CompletableFuture<Etcd.TxnResponse> executeTxn(Keyspace keyspace, Etcd.TxnRequest request) {
-        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(createTxn(request)))
-                .thenApply(result -> {
-                    Etcd.TxnResponse response =
-                            EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
-                    return response.getSucceeded()
-                            ? response
-                            : response.toBuilder().removeResponses(0).build();
-                });
+        TxnRequest.Builder txn = NativeRequests.toTxn(request);
+        if (!NativeRequests.fitsRequestLimit(
+                request, 2 * request.getCompare(0).getKey().size())) {
+            // A pending release applies before the separate rewrite or never, so the transaction's result stays valid.
+            Context call = Context.current();
+            return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(createRewrite(request)), call)
+                    .thenCompose(_ ->
+                            keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), call))
+                    .thenApply(result ->
+                            EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision())));
+        }
+        txn.addFailure(0, TxnOperation.newBuilder().setTxn(createRewrite(request)));
+        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn)).thenApply(result -> {
+            Etcd.TxnResponse response =
+                    EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
+            return response.getSucceeded()
+                    ? response
+                    : response.toBuilder().removeResponses(0).build();
+        });
     }
 }

@@ -9,6 +9,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.DeleteRangeResponse;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.LockRecipes;
@@ -41,6 +42,9 @@ final class ReleaseCall {
 
     /** Leaves room for the enclosing comparisons within the limit of a transaction. */
     private static final int MAX_GUARDED_OPERATION_COUNT = 64;
+
+    /** After that a revocation is unconditional, or a lease that keeps acquiring locks could never be revoked. */
+    private static final int MAX_REVOCATION_CONFLICT_COUNT = 3;
 
     private static final Status CONFLICTS_TIMED_OUT = Status.UNAVAILABLE.withDescription(
             "the call was not applied, because its lock was acquired again in each attempt within timeout_millis="
@@ -121,13 +125,52 @@ final class ReleaseCall {
                     ? ReacquisitionCall.executeTxn(keyspace, request)
                     : KeyCalls.executeTxn(keyspace, request, keyspace::executeAfterGrantDelay);
         }
-        if (!keys.stream().allMatch(ReleaseCall::hasShortLease)) {
+        boolean areLeasesShort = keys.stream().allMatch(ReleaseCall::hasShortLease);
+        if (!canEncloseTxn(request, keys)) {
+            TxnRequest txn = NativeRequests.toTxn(request).build();
+            return areLeasesShort
+                    ? Futures.recoverFrom(
+                            executeWithAcquisitionLimit(txn, 0),
+                            FailureCode.FENCED,
+                            () -> executeUnlessAcquiredLater(txn, keys.getFirst()))
+                    : executeUnlessAcquiredLater(txn, keys.getFirst());
+        }
+        if (!areLeasesShort) {
             return executeGuardedTxn(request, keys);
         }
         return executeUnlessLocks(keys, TxnOperation.newBuilder().setTxn(NativeRequests.toTxn(request)))
                 .thenCompose(result -> result.getSucceeded()
                         ? createResponse(result.getResults(0).getTxn(), result.getRevision())
                         : executeGuardedTxn(request, keys));
+    }
+
+    /** Enclosing comparisons work at every feature level, but count against the limits of depth, count and size. */
+    private static boolean canEncloseTxn(Etcd.TxnRequest request, List<ByteString> keys) {
+        return request.getSuccessCount() + request.getFailureCount() <= MAX_GUARDED_OPERATION_COUNT
+                && request.getSuccessList().stream().noneMatch(Etcd.RequestOp::hasTxn)
+                && request.getFailureList().stream().noneMatch(Etcd.RequestOp::hasTxn)
+                && NativeRequests.fitsRequestLimit(
+                        request, keys.stream().mapToInt(ByteString::size).sum());
+    }
+
+    /** The read of {@code key} only supplies the current revision. */
+    private CompletableFuture<Etcd.TxnResponse> executeUnlessAcquiredLater(TxnRequest txn, ByteString key) {
+        return keyspace.read(Request.newBuilder()
+                        .setRange(RangeRequest.newBuilder().setKey(key).setKeysOnly(true)))
+                .thenCompose(read -> call.confirmNotCancelled()
+                        .thenApply(_ -> read.getRange().getRevision()))
+                .thenCompose(revision ->
+                        Futures.recoverFrom(executeWithAcquisitionLimit(txn, revision), FailureCode.FENCED, () -> {
+                            countConflict();
+                            return executeUnlessAcquiredLater(txn, key);
+                        }));
+    }
+
+    private CompletableFuture<Etcd.TxnResponse> executeWithAcquisitionLimit(TxnRequest txn, long maxRevision) {
+        return keyspace.executeAfterGrantDelay(
+                        Command.newBuilder().setTxn(txn).setMaxAcquisitionRevision(maxRevision), callContext)
+                .thenCompose(result ->
+                        createResponse(result.getTxn(), result.getTxn().getRevision()));
     }
 
     private CompletableFuture<Etcd.TxnResponse> executeGuardedTxn(Etcd.TxnRequest request, List<ByteString> keys) {
@@ -191,20 +234,18 @@ final class ReleaseCall {
         }
     }
 
-    /** Returns nothing for a nested or large transaction, which could not be enclosed in another. */
     private static List<ByteString> listDeletedCandidates(Etcd.TxnRequest request) {
         List<ByteString> keys = new ArrayList<>(0);
         for (List<Etcd.RequestOp> branch : List.of(request.getSuccessList(), request.getFailureList())) {
             for (Etcd.RequestOp operation : branch) {
                 if (operation.hasTxn()) {
-                    return List.of();
-                }
-                if (mayDeleteCandidate(operation.getDeleteRange())) {
+                    keys.addAll(listDeletedCandidates(operation.getTxn()));
+                } else if (mayDeleteCandidate(operation.getDeleteRange())) {
                     keys.add(operation.getDeleteRange().getKey());
                 }
             }
         }
-        return request.getSuccessCount() + request.getFailureCount() <= MAX_GUARDED_OPERATION_COUNT ? keys : List.of();
+        return keys;
     }
 
     private static boolean mayDeleteCandidate(Etcd.DeleteRangeRequest request) {
@@ -235,11 +276,24 @@ final class ReleaseCall {
     CompletableFuture<Etcd.HeaderResponse> revokeLease(Etcd.LeaseId request) {
         return keyspace.read(Request.newBuilder()
                         .setGetSession(GetSessionRequest.newBuilder().setSessionId(request.getId())))
-                .thenCompose(response -> executeIfAwaited(Command.newBuilder()
-                        .setRevokeSession(SessionRef.newBuilder()
-                                .setSessionId(request.getId())
-                                .setGeneration(response.getGetSession().getGeneration()))))
-                .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
+                .thenApply(Response::getGetSession)
+                .thenCompose(session -> {
+                    Command.Builder command = Command.newBuilder()
+                            .setRevokeSession(SessionRef.newBuilder()
+                                    .setSessionId(request.getId())
+                                    .setGeneration(session.getGeneration()));
+                    if (conflictCount < MAX_REVOCATION_CONFLICT_COUNT) {
+                        command.setMaxAcquisitionRevision(session.getRevision());
+                    }
+                    return Futures.recoverFrom(
+                            executeIfAwaited(command)
+                                    .thenApply(result -> keyspace.createHeaderResponse(result.getRevision())),
+                            FailureCode.FENCED,
+                            () -> {
+                                conflictCount++;
+                                return revokeLease(request);
+                            });
+                });
     }
 
     private CompletableFuture<Etcd.DeleteRangeResponse> deleteCandidate(

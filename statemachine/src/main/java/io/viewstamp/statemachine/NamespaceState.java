@@ -26,6 +26,8 @@ import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.format.Settings;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -228,6 +230,7 @@ final class NamespaceState {
             case EXPIRE_SESSIONS ->
                 deleteSessionKeys(
                         () -> findSessions(entry.getExpireSessions()),
+                        Long.MAX_VALUE,
                         expired -> expired.forEach(session -> endSession(session, true)));
             case RENEW_SESSIONS -> findSessions(entry.getRenewSessions()).forEach(sessions::clearIdle);
             case MARK_SESSIONS_IDLE -> sessions.markAllIdle();
@@ -365,7 +368,11 @@ final class NamespaceState {
                 advanceTask(
                         () -> new RangeDeletion(keys, command.getDeleteRange(), new ResponseLimit(settings)),
                         result::setDeleteRange);
-            case TXN -> advanceTask(() -> new Transaction(this, keys.liveReader, command.getTxn()), result::setTxn);
+            case TXN ->
+                advanceTask(
+                        () -> new Transaction(
+                                this, keys.liveReader, command.getTxn(), getMaxAcquisitionRevision(command)),
+                        result::setTxn);
             case COMPACT -> {
                 keys.compact(command.getCompact().getRevision());
                 keys.deletions.discardBefore(keys.getCompactRevision());
@@ -388,9 +395,13 @@ final class NamespaceState {
             case CLOSE_SESSION ->
                 deleteSessionKeys(
                         () -> List.of(sessions.getSession(command.getCloseSession())),
+                        Long.MAX_VALUE,
                         closed -> endSession(closed.getFirst(), false));
             case REVOKE_SESSION ->
-                revokeSessions(() -> List.of(sessions.getSession(command.getRevokeSession())), opNumber);
+                revokeSessions(
+                        () -> List.of(sessions.getSession(command.getRevokeSession())),
+                        getMaxAcquisitionRevision(command),
+                        opNumber);
             case CAMPAIGN -> {
                 CampaignRequest request = command.getCampaign();
                 elections.campaign(
@@ -430,7 +441,8 @@ final class NamespaceState {
                 ClearStuckMemberRequest request = command.getClearStuckMember();
                 shardSets.clearStuckMember(request.getShardSet(), sessions.getSession(request.getSession()));
             }
-            case MANAGE_SHARD_SET -> revokeSessions(() -> shardSets.manage(command.getManageShardSet()), opNumber);
+            case MANAGE_SHARD_SET ->
+                revokeSessions(() -> shardSets.manage(command.getManageShardSet()), Long.MAX_VALUE, opNumber);
             case SET_QUOTA -> quotaBytes = command.getSetQuota().getQuotaBytes();
             case IMPORT_KEYS -> importKeys(command.getImportKeys());
             case ACTIVATE -> activate(opNumber, command.getActivate(), entry.getSettings());
@@ -458,22 +470,45 @@ final class NamespaceState {
                 .setRevision(keys.getRevision());
     }
 
-    private void revokeSessions(Supplier<List<Session>> selector, long opNumber) {
-        deleteSessionKeys(selector, revokedSessions -> {
+    private long getMaxAcquisitionRevision(Command command) {
+        return command.hasMaxAcquisitionRevision() && hasFeatureLevel(3)
+                ? command.getMaxAcquisitionRevision()
+                : Long.MAX_VALUE;
+    }
+
+    private void revokeSessions(Supplier<List<Session>> selector, long maxAcquisitionRevision, long opNumber) {
+        deleteSessionKeys(selector, maxAcquisitionRevision, revokedSessions -> {
             elections.holdGrants(revokedSessions, opNumber);
             revokedSessions.forEach(session -> endSession(session, false));
         });
     }
 
-    /** Calls {@code selector} in the first step of the entry, and {@code onDeleted} in the last. */
-    private void deleteSessionKeys(Supplier<List<Session>> selector, Consumer<List<Session>> onDeleted) {
+    /**
+     * Calls {@code selector} in the first step of the entry, and {@code onDeleted} in the last.
+     *
+     * @param maxAcquisitionRevision {@link Long#MAX_VALUE} for no limit; any other value requires exactly one session
+     */
+    private void deleteSessionKeys(
+            Supplier<List<Session>> selector, long maxAcquisitionRevision, Consumer<List<Session>> onDeleted) {
         advanceTask(
                 () -> {
                     List<Session> selected = selector.get();
-                    return stepBudget ->
-                            selected.stream().allMatch(session -> keys.deleteSessionKeys(session.id, stepBudget))
-                                    ? selected
-                                    : null;
+                    Iterator<ByteString> uncheckedKeys = maxAcquisitionRevision == Long.MAX_VALUE
+                            ? Collections.emptyIterator()
+                            : keys.getSessionKeys(selected.getFirst().id).iterator();
+                    return stepBudget -> {
+                        while (uncheckedKeys.hasNext()) {
+                            if (stepBudget.isExhausted()) {
+                                return null;
+                            }
+                            ByteString key = uncheckedKeys.next();
+                            stepBudget.chargeRecord(key.size());
+                            Transaction.checkAcquisitionRevision(this, key, maxAcquisitionRevision);
+                        }
+                        return selected.stream().allMatch(session -> keys.deleteSessionKeys(session.id, stepBudget))
+                                ? selected
+                                : null;
+                    };
                 },
                 onDeleted);
     }

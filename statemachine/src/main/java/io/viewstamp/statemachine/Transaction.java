@@ -21,6 +21,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
     private final NamespaceState state;
     private final KeyReader reader;
     private final ResponseLimit limit;
+    private final long maxAcquisitionRevision;
 
     /** Evaluated at the start, because elections may change between the steps of a read. */
     private final Set<Fence> currentFences = new HashSet<>();
@@ -28,7 +29,12 @@ final class Transaction implements ResumableTask<TxnResponse> {
     private final Branch root;
 
     Transaction(NamespaceState state, KeyReader reader, TxnRequest request) {
+        this(state, reader, request, Long.MAX_VALUE);
+    }
+
+    Transaction(NamespaceState state, KeyReader reader, TxnRequest request, long maxAcquisitionRevision) {
         this.state = state;
+        this.maxAcquisitionRevision = maxAcquisitionRevision;
         this.reader = reader;
         this.limit = new ResponseLimit(state.settings);
         this.root = new Branch(request, false);
@@ -128,8 +134,13 @@ final class Transaction implements ResumableTask<TxnResponse> {
             return switch (next.getBodyCase()) {
                 case RANGE -> new RangeRead(reader, next.getRange(), limit).mapResult(result::setRange);
                 case PUT -> budget -> result.setPut(putKey(state, next.getPut(), isConditional, limit, budget));
-                case DELETE_RANGE ->
-                    new RangeDeletion(state.keys, next.getDeleteRange(), limit).mapResult(result::setDeleteRange);
+                case DELETE_RANGE -> {
+                    if (maxAcquisitionRevision != Long.MAX_VALUE
+                            && next.getDeleteRange().getRangeEnd().isEmpty()) {
+                        checkAcquisitionRevision(state, next.getDeleteRange().getKey(), maxAcquisitionRevision);
+                    }
+                    yield new RangeDeletion(state.keys, next.getDeleteRange(), limit).mapResult(result::setDeleteRange);
+                }
                 case TXN -> nestedBranches.remove().mapResult(result::setTxn);
                 case BODY_NOT_SET -> throw new IllegalStateException("a logged operation has no known body");
             };
@@ -187,8 +198,18 @@ final class Transaction implements ResumableTask<TxnResponse> {
         };
     }
 
+    /** @throws RequestException if {@code key} is a lock that was acquired after {@code maxRevision} */
+    static void checkAcquisitionRevision(NamespaceState state, ByteString key, long maxRevision) {
+        byte[] record = state.keys.tree.get(key.toByteArray());
+        if (record != null && computeAcquisitionRevision(state, record) > maxRevision) {
+            throw new RequestException(
+                    FailureCode.FENCED,
+                    "the command deletes a lock that was acquired after max_acquisition_revision=" + maxRevision);
+        }
+    }
+
     /** A session records only its last reacquisition, which may be that of another key. */
-    private long computeAcquisitionRevision(byte[] record) {
+    private static long computeAcquisitionRevision(NamespaceState state, byte[] record) {
         if (!LockKeys.isLock(record)) {
             return 0;
         }
@@ -205,7 +226,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
             case MOD_REVISION ->
                 Long.compare(
                         compare.getAcquisitionsOnly() && state.hasFeatureLevel(3)
-                                ? computeAcquisitionRevision(record)
+                                ? computeAcquisitionRevision(state, record)
                                 : Records.getModRevision(record),
                         compare.getModRevision());
             case SESSION_ID -> Long.compare(Records.getSessionId(record), compare.getSessionId());

@@ -1,14 +1,23 @@
 package io.viewstamp.statemachine;
 
 import static io.viewstamp.statemachine.Requests.activate;
+import static io.viewstamp.statemachine.Requests.delete;
+import static io.viewstamp.statemachine.Requests.executeAll;
 import static io.viewstamp.statemachine.Requests.putEphemeral;
+import static io.viewstamp.statemachine.Requests.read;
+import static io.viewstamp.statemachine.Requests.revokeSession;
+import static io.viewstamp.statemachine.Requests.selectRange;
 import static io.viewstamp.statemachine.Requests.toBytes;
+import static io.viewstamp.statemachine.Requests.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReacquisitionTest {
@@ -47,6 +56,56 @@ class ReacquisitionTest {
         group.supportedFeatureLevel = 3;
         group.runTicks(5000, group::runUntilIdle);
         assertThat(hasAcquisitionRevision(group, key, createRevision)).isTrue();
+    }
+
+    /** The keys before the lock take several steps. */
+    @Test
+    void commandThatWouldDeleteALaterAcquisitionHasNoEffect() {
+        TestGroup group = TestGroup.createActive(new NamespaceOptions(16 << 20, 300_000, 10, 10_000, 1 << 20, 100), 0);
+        long sessionId = group.openSession(60_000);
+        String key = "lock/" + Long.toHexString(sessionId);
+        acquireLock(group, key, sessionId);
+        long acquisitionRevision = acquireLock(group, key, sessionId);
+        for (int index = 0; index < 5000; index++) {
+            group.execute(putEphemeral("data" + index, "", sessionId));
+        }
+        long revision =
+                group.execute(putEphemeral(key, "proclaimed", sessionId)).getRevision();
+
+        for (Command.Builder release :
+                List.of(revokeSession(sessionId), executeAll(delete("d", "e"), delete(key, "")))) {
+            assertThat(group.getFailureCode(release.setMaxAcquisitionRevision(acquisitionRevision - 1)))
+                    .isEqualTo(FailureCode.FENCED);
+            assertThat(group.getRevision()).isEqualTo(revision);
+            assertThat(countKeys(group)).isEqualTo(5001);
+            assertThat(group.tryRenew(sessionId)).isTrue();
+        }
+
+        group.execute(revokeSession(sessionId).setMaxAcquisitionRevision(acquisitionRevision));
+        assertThat(countKeys(group)).isZero();
+        assertThat(group.hasSession(sessionId)).isFalse();
+    }
+
+    /** A member of 0.2.0 ignores the limit, so at its level every member must. */
+    @Test
+    @ExpectedFailure("while a node runs 0.2.0, a late etcd release can delete a later acquisition")
+    void lateRevocationKeepsALaterAcquisitionAtLevelTwo() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 2;
+        group.execute(activate(1, 0, 0));
+        long sessionId = group.openSession(60_000);
+        Command.Builder revocation = revokeSession(sessionId).setMaxAcquisitionRevision(group.getRevision());
+        acquireLock(group, "lock/" + Long.toHexString(sessionId), sessionId);
+
+        group.call(write(revocation));
+
+        assertThat(countKeys(group)).isOne();
+    }
+
+    private static long countKeys(TestGroup group) {
+        return group.call(read(selectRange("a", "z").setCountOnly(true)))
+                .getRange()
+                .getCount();
     }
 
     private static long acquireLock(TestGroup group, String key, long sessionId) {

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.ClientCall;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.NettyServerBuilder;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
@@ -21,8 +28,11 @@ import io.viewstamp.testkit.programs.RunningProgram;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What etcd's clients see of partitions, compactions and their own abandoned calls. */
@@ -80,6 +91,11 @@ class EtcdFaultTest {
         namespace = test.getTestMethod().orElseThrow().getName().substring(0, 24) + "-" + namespaceCount++;
         cluster.createNamespace(namespace, 3);
         keys = nativeClient.getNamespace(namespace);
+        // The guards of releases depend on the level, which rises only after gossip has reported every node's.
+        Polling.waitUntil(
+                "the current feature level",
+                EtcdClient.TIMEOUT,
+                () -> keys.getInfo().getFeatureLevel() == FeatureLevel.CURRENT);
         backup = listBackups(namespace).getFirst();
         client = new EtcdClient(backup.getEtcdAddress(), namespace);
     }
@@ -94,12 +110,16 @@ class EtcdFaultTest {
     /** The proxy counts embedded clients among {@link FaultProxy#CLIENTS}. */
     private void isolateBackup() {
         // Gossip may not have delivered the new namespace. This request makes the node look it up in the catalog.
-        cluster.getStatus(
-                backup,
-                StatusRequest.newBuilder()
-                        .setNamespace(namespace)
-                        .setLocalOnly(true)
-                        .build());
+        try (ViewstampClient direct = ViewstampClient.builder()
+                .endpoints(backup.getDirectAddress())
+                .timeout(EtcdClient.TIMEOUT)
+                .build()) {
+            direct.getAdmin()
+                    .getStatus(StatusRequest.newBuilder()
+                            .setNamespace(namespace)
+                            .setLocalOnly(true)
+                            .build());
+        }
         List<String> others = cluster.getNodes().stream()
                 .filter(node -> !node.equals(backup))
                 .map(LocalNode::getName)
@@ -484,8 +504,192 @@ class EtcdFaultTest {
         assertThat(client.call(EtcdMethods.DELETE_RANGE, deletion).getDeleted()).isOne();
     }
 
+    /** No further transaction can enclose one of depth 16. */
+    @ParameterizedTest
+    @CsvSource({"2, 1, 81985529216486895", "16, 1, 81985529216486895", "1, 128, 81985529216486895", "2, 1, 12"})
+    void pendingNestedOrLongTransactionKeepsALaterAcquisition(int depth, int operationCount, long lease) {
+        client.call(
+                EtcdMethods.LEASE_GRANT,
+                Etcd.LeaseGrantRequest.newBuilder()
+                        .setId(lease)
+                        .setTtlSeconds(600)
+                        .build());
+        ByteString key = copyFromUtf8("lock/" + Long.toHexString(lease));
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        Etcd.TxnRequest.Builder innermost = txn;
+        for (int level = 1; level < depth; level++) {
+            innermost = innermost.addSuccessBuilder().getTxnBuilder();
+        }
+        for (int index = 1; index < operationCount; index++) {
+            innermost.addSuccessBuilder().getPutBuilder().setKey(copyFromUtf8("data" + index));
+        }
+        innermost.addSuccessBuilder().getDeleteRangeBuilder().setKey(key);
+
+        checkPendingTransaction(txn.build(), key, lease);
+    }
+
+    @Test
+    void pendingTransactionAtTheRequestLimitKeepsALaterAcquisition() {
+        long lease = client.grantLease(600);
+        ByteString key = copyFromUtf8("k".repeat(4000) + "/" + Long.toHexString(lease));
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        txn.addSuccessBuilder().getDeleteRangeBuilder().setKey(key);
+
+        checkPendingTransaction(padToRequestLimit(txn.build()), key, lease);
+    }
+
+    @Test
+    void acquisitionAtTheRequestLimitOutlastsAPendingRelease() {
+        long lease = client.grantLease(600);
+        ByteString key = copyFromUtf8("lock/" + Long.toHexString(lease));
+        Etcd.TxnRequest acquisition = padToRequestLimit(
+                createAcquisition(key, lease).toBuilder().clearFailure().build());
+        assertThat(client.call(EtcdMethods.TXN, acquisition).getSucceeded()).isTrue();
+
+        runAbandonedRelease(
+                caller -> caller.call(
+                        EtcdMethods.UNLOCK,
+                        Etcd.UnlockRequest.newBuilder().setKey(key).build()),
+                List.of(() -> client.call(EtcdMethods.TXN, acquisition)));
+
+        assertThat(keys.get(key)).isPresent();
+    }
+
+    /** Adds puts up to the largest size that 0.2.0 accepts: the limit less 128 reserved bytes and the command's header. */
+    private static Etcd.TxnRequest padToRequestLimit(Etcd.TxnRequest request) {
+        Etcd.TxnRequest.Builder txn = request.toBuilder();
+        txn.addSuccessBuilder().getPutBuilder().setKey(copyFromUtf8("data1")).setValue(LARGE_VALUE);
+        Etcd.PutRequest.Builder put = txn.addSuccessBuilder()
+                .getPutBuilder()
+                .setKey(copyFromUtf8("data2"))
+                .setValue(LARGE_VALUE);
+        int excessBytes = txn.build().getSerializedSize() - (Limits.MAX_REQUEST_BYTES - 128 - 4);
+        put.setValue(LARGE_VALUE.substring(excessBytes));
+        return txn.build();
+    }
+
+    private void checkPendingTransaction(Etcd.TxnRequest release, ByteString key, long lease) {
+        Runnable acquire = () -> client.call(EtcdMethods.TXN, createAcquisition(key, lease));
+        acquire.run();
+
+        runAbandonedRelease(caller -> caller.call(EtcdMethods.TXN, release), List.of(acquire, acquire));
+        assertThat(keys.get(key)).isPresent();
+        assertThat(keys.get("data1")).isEmpty();
+
+        assertThat(client.call(EtcdMethods.TXN, release).getResponsesCount()).isEqualTo(release.getSuccessCount());
+        assertThat(keys.get(key)).isEmpty();
+    }
+
+    @Test
+    void pendingRevocationKeepsALaterAcquisition() {
+        Etcd.LockRequest lock = createLockRequest();
+        Etcd.LeaseId lease = Etcd.LeaseId.newBuilder().setId(lock.getLease()).build();
+        Runnable acquire = () -> client.call(EtcdMethods.LOCK, lock);
+
+        runAbandonedRelease(caller -> caller.call(EtcdMethods.LEASE_REVOKE, lease), List.of(acquire, acquire));
+        assertThat(keys.list("lock/").entries()).hasSize(1);
+
+        client.call(EtcdMethods.LEASE_REVOKE, lease);
+        assertThat(keys.list("lock/").entries()).isEmpty();
+    }
+
+    @Test
+    void leaseThatKeepsAcquiringLocksCanBeRevoked() {
+        Etcd.LockRequest lock = createLockRequest();
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    client.call(EtcdMethods.LOCK, lock);
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            distant.call(
+                    EtcdMethods.LEASE_REVOKE,
+                    Etcd.LeaseId.newBuilder().setId(lock.getLease()).build());
+        }
+        assertThat(keys.list("lock/").entries()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("a LeaseRevoke that has conflicted with three acquisitions can release a later one")
+    void pendingRevocationKeepsAnAcquisitionAfterThreeConflicts() {
+        Etcd.LockRequest lock = createLockRequest();
+        Etcd.LeaseId lease = Etcd.LeaseId.newBuilder().setId(lock.getLease()).build();
+        Runnable acquire = () -> client.call(EtcdMethods.LOCK, lock);
+
+        runReleaseWithActions(caller -> caller.call(EtcdMethods.LEASE_REVOKE, lease), Collections.nCopies(4, acquire));
+
+        assertThat(keys.list("lock/").entries()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("an etcd Unlock that a proxy forwards without its cancellation can release a later acquisition")
+    void cancelledReleaseBehindAProxyKeepsTheNextAcquisition() throws IOException {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        CompletableFuture<Etcd.UnlockRequest> bufferedRequest = new CompletableFuture<>();
+        Server proxy = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
+                .addService(ServerServiceDefinition.builder(EtcdMethods.UNLOCK.getServiceName())
+                        .addMethod(EtcdMethods.UNLOCK, (call, _) -> {
+                            call.request(1);
+                            return new ServerCall.Listener<>() {
+                                @Override
+                                public void onMessage(Etcd.UnlockRequest request) {
+                                    bufferedRequest.complete(request);
+                                }
+                            };
+                        })
+                        .build())
+                .build()
+                .start();
+        try (EtcdClient distant = new EtcdClient("127.0.0.1:" + proxy.getPort(), namespace)) {
+            ClientCall<Etcd.UnlockRequest, ?> unlock = distant.openStream(EtcdMethods.UNLOCK, _ -> {}, _ -> {});
+            unlock.sendMessage(Etcd.UnlockRequest.newBuilder().setKey(key).build());
+            unlock.halfClose();
+            Etcd.UnlockRequest forwardedRequest = bufferedRequest.join();
+            unlock.cancel("the application has timed out", null);
+
+            client.call(EtcdMethods.LOCK, lock);
+            client.call(EtcdMethods.UNLOCK, forwardedRequest);
+        } finally {
+            proxy.shutdownNow();
+        }
+
+        assertThat(keys.get(key)).isPresent();
+    }
+
+    /** The Go client's ResumeElection sends nothing; its caller has read the leader. */
+    @Test
+    @ExpectedFailure("a pending etcd release deletes a key that its client has read since, and relies on")
+    void pendingResignationKeepsAResumedElection() {
+        Etcd.LeaderKey leader = client.call(
+                        EtcdMethods.CAMPAIGN,
+                        Etcd.CampaignRequest.newBuilder()
+                                .setName(copyFromUtf8("election"))
+                                .setLease(client.grantLease(600))
+                                .build())
+                .getLeader();
+
+        runReleaseWithActions(
+                caller -> caller.call(
+                        EtcdMethods.RESIGN,
+                        Etcd.ResignRequest.newBuilder().setLeader(leader).build()),
+                List.of(() -> client.call(
+                        EtcdMethods.LEADER,
+                        Etcd.LeaderRequest.newBuilder()
+                                .setName(leader.getName())
+                                .build())));
+
+        assertThat(keys.get(leader.getKey())).isPresent();
+    }
+
     /** Runs one of {@code actions} before each PING of {@code release}, and closes its connection at the next. */
     private void runAbandonedRelease(Consumer<EtcdClient> release, List<Runnable> actions) {
+        assertThat(runReleaseWithActions(release, actions))
+                .as("a PING after the last action")
+                .isTrue();
+    }
+
+    /** Returns false if {@code release} ended without a PING after the last of {@code actions}. */
+    private boolean runReleaseWithActions(Consumer<EtcdClient> release, List<Runnable> actions) {
         Queue<Runnable> remainingActions = new ConcurrentLinkedQueue<>(actions);
         CompletableFuture<Boolean> lastPing = new CompletableFuture<>();
         try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
@@ -501,7 +705,7 @@ class EtcdFaultTest {
             CompletableFuture.anyOf(lastPing, CompletableFuture.runAsync(() -> release.accept(distant)))
                     .join();
         }
-        assertThat(lastPing).as("a PING after the last action").isDone();
+        return lastPing.isDone();
     }
 
     /** Returns the transaction of the Go client's recipes, and of python-etcd3's lock. */

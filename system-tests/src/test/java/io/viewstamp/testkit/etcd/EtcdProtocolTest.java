@@ -16,7 +16,6 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -89,7 +88,6 @@ class EtcdProtocolTest {
     }
 
     @Test
-    @ExpectedFailure("A transaction just below the request limit is refused if it deletes keys that may be locks")
     void transactionBelowTheRequestLimitMayDeleteNumberedKeys() {
         Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
         for (int index = 0; index < 2; index++) {

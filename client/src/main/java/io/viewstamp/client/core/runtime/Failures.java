@@ -1,6 +1,7 @@
 package io.viewstamp.client.core.runtime;
 
 import com.google.protobuf.MessageLite;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
@@ -35,6 +36,11 @@ public final class Failures {
     /** Returns the failure for a message that a node would refuse to read, or null. */
     public static @Nullable Failure checkRequestSize(MessageLite message) {
         int sizeBytes = message.getSerializedSize();
+        if (message instanceof Command command && command.hasMaxAcquisitionRevision()) {
+            // A node adds this number to an etcd request, so it uses the reserved bytes.
+            sizeBytes =
+                    command.toBuilder().clearMaxAcquisitionRevision().build().getSerializedSize();
+        }
         return sizeBytes <= MAX_BODY_BYTES
                 ? null
                 : create(
