@@ -89,9 +89,6 @@ public interface ClusterDirectory {
     /** Returns 0 if none was set, or if the group has had target members since. */
     long getActivationDelayMillis(long groupId);
 
-    /** Returns true if {@code node} was removed as lost, and is not known to have started since. */
-    boolean isRemovedAsLost(String node);
-
     /** Gossips the wait of a group's deletion, or 0 once it has ended. The manager does not interpret it. */
     void setDeletionWaitMillis(long groupId, long waitMillis);
 

@@ -31,9 +31,6 @@ public interface PlacementControl {
     /** Sets what the operator intends for {@code node}. A removed node that rejoins with an empty disk is active. */
     void setNodeIntent(String node, NodeIntent intent, long version);
 
-    /** Removes {@code node}, and records that the operator has declared its data lost. */
-    void removeLostNode(String node, long version);
-
     default void setNodeIntent(String node, NodeIntent intent) {
         setNodeIntent(node, intent, createIntentVersion(getNodeIntentVersion(node)));
     }

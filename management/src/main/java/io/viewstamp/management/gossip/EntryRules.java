@@ -70,6 +70,7 @@ public final class EntryRules {
             MemberEntry member = entry.getMember();
             return !member.getAddress().equals(previous.getMember().getAddress())
                     || !member.getZone().equals(previous.getMember().getZone())
+                    || member.getProcessId() != previous.getMember().getProcessId()
                     || member.getFeatureLevel() != previous.getMember().getFeatureLevel()
                     || !member.getServiceAddressesList()
                             .equals(previous.getMember().getServiceAddressesList());

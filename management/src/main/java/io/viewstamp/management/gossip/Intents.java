@@ -74,7 +74,7 @@ public final class Intents {
         return entry.getDraining() ? NodeIntent.DRAINING : NodeIntent.ACTIVE;
     }
 
-    public void setNodeIntent(String node, NodeIntent intent, long version, long processId, boolean lost) {
+    public void setNodeIntent(String node, NodeIntent intent, long version, long processId) {
         if (version <= getNodeIntentVersion(node)) {
             return;
         }
@@ -84,13 +84,7 @@ public final class Intents {
                         .setProcessId(processId)
                         .setVersion(version)
                         .setDraining(intent == NodeIntent.DRAINING)
-                        .setRemoved(intent == NodeIntent.REMOVED)
-                        .setLost(lost)));
-    }
-
-    public boolean isRemovedAsLost(String node, long processId) {
-        NodeIntentEntry entry = getNodeEntry(node);
-        return entry.getLost() && entry.getProcessId() == processId;
+                        .setRemoved(intent == NodeIntent.REMOVED)));
     }
 
     public List<String> getTargetMembers(long groupId) {

@@ -321,22 +321,8 @@ public final class GossipManager implements Manager {
 
     @Override
     public void setNodeIntent(String node, NodeIntent intent, long version) {
-        intents.setNodeIntent(node, intent, version, getKnownProcessId(node), false);
-    }
-
-    @Override
-    public void removeLostNode(String node, long version) {
-        intents.setNodeIntent(node, NodeIntent.REMOVED, version, getKnownProcessId(node), true);
-    }
-
-    @Override
-    public boolean isRemovedAsLost(String node) {
-        return intents.isRemovedAsLost(node, getKnownProcessId(node));
-    }
-
-    private long getKnownProcessId(String node) {
         MemberEntry member = membership.findEntry(node);
-        return member == null ? 0 : member.getProcessId();
+        intents.setNodeIntent(node, intent, version, member == null ? 0 : member.getProcessId());
     }
 
     @Override

@@ -131,6 +131,23 @@ class DelayedRequestTest {
         cluster.runExpectingFailure("n2", removal, FailureCode.FAILED_PRECONDITION);
     }
 
+    @Test
+    void delayedLostDeclarationIsRefusedAfterTheOtherNodesRestart() {
+        cluster.getNode("n6").kill();
+        AdminRequest.Builder removal = Requests.remove("n6", true).setReturnsBinding(true);
+        removal.setBinding(cluster.run("n1", removal).getBinding());
+        cluster.getNode("n6").start();
+        cluster.runForMillis(5_000);
+
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).kill());
+        List.of("n1", "n2", "n3", "n4", "n5")
+                .forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.runExpectingFailure("n2", removal, FailureCode.FAILED_PRECONDITION))
+                .contains("has restarted");
+    }
+
     /** Runs {@code request} as the Java client does, and returns its last attempt. */
     private AdminRequest.Builder runWithBinding(AdminRequest.Builder request) {
         AdminResponse response = cluster.run("n1", request.setReturnsBinding(true));

@@ -27,23 +27,92 @@ class NamespaceDeletionTest {
     }
 
     @Test
-    void namespaceWithoutMembersIsDeletedOnceTheyAreDeclaredLost() {
+    void namespaceWithoutMembersIsDeletedAfterAForcedRecovery() {
+        ScriptedCluster cluster = startWithNamespaceOnLastNodes();
+        List<String> members = List.of("n5", "n6", "n7");
+        restartNodes(cluster, members);
+        members.forEach(node -> cluster.getNode(node).kill());
+        members.forEach(node -> cluster.run("n1", Requests.remove(node, true)));
+        restartNodes(cluster, List.of("n1", "n2", "n3", "n4"));
+        assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("viewstamp namespace force-recover orders");
+
+        long startMillis = cluster.getNowMillis();
+        cluster.run("n1", Requests.forceRecovery("orders"));
+        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
+
+        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(60_000);
+        cluster.run("n1", Requests.create("orders"));
+    }
+
+    @Test
+    void namespaceIsDeletedOnceItsLostMembersHaveReturnedEmpty() {
+        ScriptedCluster cluster = startWithNamespaceOnLastNodes();
+        List<String> members = List.of("n5", "n6", "n7");
+        members.forEach(node -> cluster.getNode(node).kill());
+        members.forEach(node -> cluster.run("n1", Requests.remove(node, true)));
+        members.forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        long startMillis = cluster.getNowMillis();
+
+        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
+
+        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(60_000);
+        cluster.run("n1", Requests.create("orders"));
+    }
+
+    @Test
+    void restartRevivesNoLostDeclaration() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n5"));
+        cluster.run("n1", Requests.create("orders", "n1", "n2", "n3", "n4", "n5"));
+        declareLostAndRestart(cluster, List.of("n3", "n4", "n5"));
+
+        cluster.partition("n1", "n2");
+        restartNodes(cluster, List.of("n1", "n2"));
+
+        assertDeletionRefused(cluster, "n3");
+    }
+
+    @Test
+    void namespaceIsNotDeletedIfItsLostMembersHaveReturnedBehindAPartition() {
+        ScriptedCluster cluster = startWithNamespaceOnLastNodes();
+        cluster.partition("n5", "n6", "n7");
+
+        declareLostAndRestart(cluster, List.of("n5", "n6", "n7"));
+
+        assertDeletionRefused(cluster, "n5");
+    }
+
+    private static ScriptedCluster startWithNamespaceOnLastNodes() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(7, 1);
         cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
         cluster.run("n1", Requests.create("orders", "n5", "n6", "n7"));
-        List<String> members = List.of("n5", "n6", "n7");
-        members.forEach(node -> cluster.getNode(node).kill());
-        cluster.runForMillis(10_000);
-        members.forEach(node -> cluster.run("n1", Requests.remove(node, false)));
-        assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
-                .contains("node remove NAME --lost");
+        cluster.runForMillis(1_000);
+        return cluster;
+    }
 
-        members.forEach(node -> cluster.run("n1", Requests.remove(node, true)));
+    private static void restartNodes(ScriptedCluster cluster, List<String> nodes) {
+        nodes.forEach(node -> cluster.getNode(node).kill());
+        nodes.forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+    }
 
-        long startMillis = cluster.getNowMillis();
-        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
-        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(60_000);
-        cluster.run("n1", Requests.create("orders"));
+    private static void declareLostAndRestart(ScriptedCluster cluster, List<String> nodes) {
+        for (String node : nodes) {
+            cluster.getNode(node).kill();
+            cluster.run("n1", Requests.remove(node, true));
+            cluster.getNode(node).start();
+            cluster.runForMillis(10_000);
+        }
+    }
+
+    private static void assertDeletionRefused(ScriptedCluster cluster, String servingNode) {
+        assertThat(cluster.getStatus(servingNode, "orders").getServing()).isTrue();
+        cluster.runExpectingFailure(
+                "n1", Requests.delete("orders").setTimeoutMillis(100_000), FailureCode.FAILED_PRECONDITION);
+        assertThat(cluster.getStatus("n1", "orders").getWaitingFor())
+                .contains("to return", "only if that data is permanently lost");
     }
 
     @Test

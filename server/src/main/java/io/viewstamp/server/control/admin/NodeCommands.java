@@ -223,10 +223,7 @@ final class NodeCommands {
                                             + failure.getFailure().getMessage())
                             : failure;
                 })
-                .thenCompose(_ -> {
-                    placement.removeLostNode(node, binding.getIntentVersion());
-                    return storeIntent(node);
-                });
+                .thenCompose(_ -> setIntent(node, NodeIntent.REMOVED, binding));
     }
 
     private void checkLossBinding(String node, RequestBinding binding) {
@@ -291,10 +288,6 @@ final class NodeCommands {
 
     private CompletableFuture<Empty> setIntent(String node, NodeIntent intent, RequestBinding binding) {
         placement.setNodeIntent(node, intent, binding.getIntentVersion());
-        return storeIntent(node);
-    }
-
-    private CompletableFuture<Empty> storeIntent(String node) {
         return GossipExchange.pushToMajority(context, "storing the change of node " + node);
     }
 }

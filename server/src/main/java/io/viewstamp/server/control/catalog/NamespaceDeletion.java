@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,34 +99,40 @@ final class NamespaceDeletion {
         return Futures.explainFailure(
                 Futures.recover(
                         serving,
-                        failure -> requireLost(group, explainRemovals(group, failure))
+                        failure -> requireLost(group, survey -> explainRemovals(group, survey, failure))
                                 .thenApply(_ -> Empty.getDefaultInstance())),
                 FailureCode.UNAVAILABLE,
                 "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status");
     }
 
-    /** A removal alone does not state that the data is gone, and the members may be running behind a partition. */
-    private ControlException explainRemovals(GroupDescriptor group, ControlException failure) {
+    /** Removed members may have returned behind a partition, even after a loss declaration, so the operator must decide. */
+    private ControlException explainRemovals(GroupDescriptor group, ClusterSurvey survey, ControlException failure) {
         List<String> removedMembers = group.members().stream()
                 .filter(node -> context.directory().findMember(node) != null
                         && context.requireMember(node).intent() == NodeIntent.REMOVED
                         && !context.directory().isReachable(node))
                 .toList();
-        return 2 * removedMembers.size() < group.members().size()
+        long lostCount = group.members().stream()
+                .map(survey.getReplicas(group.groupId())::get)
+                .filter(replica -> replica != null && replica.getStateLost())
+                .count();
+        return 2 * (removedMembers.size() + lostCount) < group.members().size()
                 ? failure
                 : new ControlException(
                         FailureCode.FAILED_PRECONDITION,
                         "namespace " + group.namespace() + " waits for its removed members " + removedMembers
-                                + "; if their data is gone, run for each: viewstamp node remove NAME --lost");
+                                + ", which may be running behind a partition; if their data is permanently lost, first run:"
+                                + " viewstamp namespace force-recover " + group.namespace());
     }
 
-    /** Fails with {@code failure} unless so many members have lost their state that the group can never serve again. */
-    private CompletableFuture<ClusterSurvey> requireLost(GroupDescriptor group, ControlException failure) {
+    /** Fails with the result of {@code failureFactory} unless more than f members report that they have lost their state. */
+    private CompletableFuture<ClusterSurvey> requireLost(
+            GroupDescriptor group, Function<ClusterSurvey, ControlException> failureFactory) {
         return GossipExchange.pullFromMajority(
                         context, Survey.newBuilder().addGroupIds(group.groupId()), "deleting a group without a primary")
                 .thenApply(survey -> {
                     if (!new GroupHealth(context, context.requireGroup(group.groupId()), survey).isLost()) {
-                        throw failure;
+                        throw failureFactory.apply(survey);
                     }
                     // Only a survivor knows how long the locks last.
                     ForcedRecovery.checkSurvivorsKnown(context, context.requireGroup(group.groupId()), survey);
@@ -195,7 +202,7 @@ final class NamespaceDeletion {
                                 : CompletableFuture.failedFuture(failure));
         CompletableFuture<Seal> seal = Futures.recover(
                 activated.thenCompose(_ -> writeSeal(entry, group)),
-                failure -> requireLost(group, failure).thenApply(survey -> estimateSeal(entry, group, survey)));
+                failure -> requireLost(group, _ -> failure).thenApply(survey -> estimateSeal(entry, group, survey)));
         return Futures.explainFailure(
                 seal,
                 FailureCode.OUTCOME_UNKNOWN,

@@ -18,7 +18,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from a survey whether a group serves and, if it does not, what it waits for. */
@@ -45,7 +44,10 @@ public final class GroupHealth {
         this.members = later.<List<String>>map(ReplicaState::getMembersList).orElse(descriptor.members());
     }
 
-    /** Returns true if more than f members are known to have lost their state, so that recovery cannot finish. */
+    /**
+     * Returns true if more than f members report that they have lost their state, so that recovery cannot finish. A loss
+     * declaration does not count, because its member may have returned behind a partition.
+     */
     public boolean isLost() {
         return getLostMembers().size() > members.size() / 2;
     }
@@ -184,8 +186,12 @@ public final class GroupHealth {
         String forceCommand = "viewstamp namespace force-recover " + status.getName();
         int toleratedCount = members.size() / 2;
         List<String> lost = getLostMembers();
+        boolean isRecoverable = members.stream()
+                        .filter(node -> lost.contains(node) || !survey.hasReplied(node))
+                        .count()
+                <= toleratedCount;
         List<String> absent = members.stream()
-                .filter(node -> !survey.hasReplied(node) && !(lost.contains(node) && isDeclaredOnAllMembers(node)))
+                .filter(node -> !survey.hasReplied(node) && !(isRecoverable && isDeclaredOnAllMembers(node)))
                 .toList();
         String absentNames = String.join(", ", absent);
         List<String> unresponsive = absent.stream().filter(this::isUnresponsive).toList();
@@ -206,7 +212,7 @@ public final class GroupHealth {
             status.setWaitingFor(
                     absentNames + " to reply: the process still appears to run on " + String.join(", ", unresponsive)
                             + "; check the disk and the load there, and stop a node that cannot be repaired");
-        } else if (Stream.concat(lost.stream(), absent.stream()).distinct().count() <= toleratedCount) {
+        } else if (isRecoverable) {
             status.setWaitingFor(absentNames + " to return: too few members have recovered to continue without "
                             + (absent.size() == 1 ? "it" : "them")
                             + "; run the remedy only if that data is permanently lost")
@@ -227,10 +233,11 @@ public final class GroupHealth {
 
     /** A member that was down during {@code node remove --lost} keeps waiting until the command is repeated. */
     private boolean isDeclaredOnAllMembers(String node) {
-        return members.stream()
-                .map(replicas::get)
-                .allMatch(replica ->
-                        replica == null || replica.getDeclaredLostList().contains(node));
+        List<ReplicaState> reports =
+                members.stream().map(replicas::get).filter(Objects::nonNull).toList();
+        return reports.stream().anyMatch(replica -> replica.getEpoch() == epoch)
+                && reports.stream()
+                        .allMatch(replica -> replica.getDeclaredLostList().contains(node));
     }
 
     private long countMembers(ReplicaState.Status status) {
@@ -242,18 +249,7 @@ public final class GroupHealth {
 
     private List<String> getLostMembers() {
         return members.stream()
-                .filter(node -> {
-                    ReplicaState replica = replicas.get(node);
-                    // No replica may be left to store the declaration.
-                    if (!survey.hasReplied(node) && context.directory().isRemovedAsLost(node)) {
-                        return true;
-                    }
-                    return replica != null
-                            ? replica.getStateLost()
-                            : replicas.values().stream()
-                                    .anyMatch(other -> other.getEpoch() == epoch
-                                            && other.getDeclaredLostList().contains(node));
-                })
+                .filter(node -> replicas.containsKey(node) && replicas.get(node).getStateLost())
                 .toList();
     }
 }
