@@ -5,10 +5,11 @@ deletion timed out and named no remedy, also after `node remove --lost`.
 
 **Cause.** Only the group's other replicas stored that a member was lost, and none was left.
 
-**Fix.** The gossip entry of a removal records `--lost`, and the member counts as lost until it is known to have started again. After a removal
-without `--lost`, the deletion fails at once and names that command, as the runbook now does.
+**Fix.** The deletion fails at once and names `namespace force-recover`, after which it succeeds. The runbook has that step.
+
+**Failed attempt.** The gossip entry of a removal recorded `--lost`, and the deletion trusted it. That [gave two leaders](bug-deletion-trusts-ended-declaration.md).
 
 **Rejected.** Counting every removed member as lost: `node remove` also accepts a node that is merely cut off, so the group could still serve
 beside its successor.
 
-**Test.** `NamespaceDeletionTest.namespaceWithoutMembersIsDeletedOnceTheyAreDeclaredLost`.
+**Test.** `NamespaceDeletionTest.namespaceWithoutMembersIsDeletedAfterAForcedRecovery`.
