@@ -65,7 +65,10 @@ final class StatusFormat {
         return String.join("\n\n", sections);
     }
 
-    private static Optional<String> describeUpgrade(List<NodeStatus> nodes, List<NamespaceStatus> groups) {
+    private static Optional<String> describeUpgrade(List<NodeStatus> allNodes, List<NamespaceStatus> groups) {
+        List<NodeStatus> nodes = allNodes.stream()
+                .filter(node -> !node.getState().equals("removed"))
+                .toList();
         int level = nodes.stream().mapToInt(NodeStatus::getFeatureLevel).max().orElse(0);
         List<String> outdatedNodes = nodes.stream()
                 .filter(node -> node.getFeatureLevel() < level)
