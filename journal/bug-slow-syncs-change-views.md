@@ -15,6 +15,12 @@ A timeout relative to the median node was rejected: two slow disks in a large cl
 **Still open.** With syncs of 6 s and a dead primary, three of four simulated runs did not settle within 240 s, although a backup was given up to 48 s instead of
 12 s to join a view. That change was dropped. One write on such disks can take longer than the clients' default timeout.
 
+A second attempt stopped a backup's join timeout while its node was in such a sync. It ran on real processes with a killed primary, once per case for about 5 minutes.
+With both survivors at 10 s per sync, the group settled in view 1 instead of view 4, but no put succeeded within 40 s either way. At 15 s, views kept changing either way.
+With one survivor at 7 s, the group stayed in view 1 either way. That change was dropped too.
+
+The simulator is stricter than a real disk here: it reports the age of a sync only while a further write waits, so `SyncHistory` sees shorter syncs than occur.
+
 **Test.** `SlowSyncTest`, which failed before. It passed 8 seeds with syncs of up to 4.5 s. `viewChangeEndsOnDisksThatNeedTenSecondsPerSync` is expected to fail.
 
 **Cost.** If a slow primary's disk hangs while another member is slow too, it is replaced after twice its longest recent sync instead of 2 s, at most 30 s.
