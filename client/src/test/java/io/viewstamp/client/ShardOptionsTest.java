@@ -12,6 +12,7 @@ import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.GrantsUpdate;
+import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -20,7 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a member tells the set at feature level 2, and how it reacts to a takeover. */
 class ShardOptionsTest extends ScriptedTest implements ShardListener {
@@ -243,6 +247,79 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
         assertThat(session.joinShardSetAsync("t", 4, "worker", OPTIONS, this)).isNotDone();
         assertThat(a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet().getIncarnation())
                 .isZero();
+    }
+
+    enum JoinFailure {
+        REFUSED,
+        TIMED_OUT_THEN_REFUSED,
+        TIMED_OUT_THEN_ACCEPTED,
+        CANCELLED_THEN_ACCEPTED
+    }
+
+    private void failJoin(String shardSet, JoinFailure failure) {
+        CompletableFuture<ShardMembership> failed = session.joinShardSetAsync(shardSet, 4, "worker", OPTIONS, this);
+        Exchange join = a.takeCommand(JOIN_SHARD_SET);
+        if (failure == JoinFailure.CANCELLED_THEN_ACCEPTED) {
+            failed.cancel(false);
+        } else if (failure != JoinFailure.REFUSED) {
+            failed.completeExceptionally(new TimeoutException());
+        }
+        loop.runDueTasks();
+        if (failure == JoinFailure.REFUSED || failure == JoinFailure.TIMED_OUT_THEN_REFUSED) {
+            join.reject(FailureCode.INVALID_ARGUMENT);
+        } else {
+            acceptJoin(join);
+            assertThat(confirmCommands()).containsExactly("LEAVE_SHARD_SET");
+        }
+        assertThat(failed).isCompletedExceptionally();
+    }
+
+    private JoinShardSetRequest sendJoinOfNewSet(Session joiningSession) {
+        assertThat(joiningSession.joinShardSetAsync("new", 4, "worker", OPTIONS, this))
+                .isNotDone();
+        return a.takeCommand(JOIN_SHARD_SET).getCommand().getJoinShardSet();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void joinAfterFailedJoinsIsNotAFirstJoin(JoinFailure failure) {
+        acceptJoin(sendJoin(OPTIONS));
+        failJoin("t", failure);
+        failJoin("u", failure);
+
+        assertThat(sendJoinOfNewSet(session).getIncarnation()).isEqualTo(INCARNATION);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void joinInAnotherNamespaceAfterAFailedJoinIsNotAFirstJoin(JoinFailure failure) {
+        acceptJoin(sendJoin(OPTIONS));
+        failJoin("t", failure);
+        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
+                .setNamespace("other")
+                .build();
+        Session other = cluster.openSession(worker.getNamespace("other"), 9000);
+
+        assertThat(sendJoinOfNewSet(other).getStartedElsewhere()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void joinAfterAFailedJoinAndALeaveIsAFirstJoin(JoinFailure failure) {
+        acceptJoin(sendJoin(OPTIONS));
+        failJoin("t", failure);
+        CompletableFuture<Void> left = getValue(joined).leaveAsync();
+        confirmCommands();
+        assertThat(left).isCompleted();
+
+        assertThat(sendJoinOfNewSet(session).getIncarnation()).isZero();
+    }
+
+    @Test
+    void joinAfterARefusedFirstJoinIsAFirstJoin() {
+        sendJoin(OPTIONS).reject(FailureCode.INVALID_ARGUMENT);
+
+        assertThat(sendJoinOfNewSet(session).getIncarnation()).isZero();
     }
 
     @Test

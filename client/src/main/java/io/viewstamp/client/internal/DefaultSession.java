@@ -165,7 +165,7 @@ final class DefaultSession implements Session {
         });
         ClientFuture<ShardMembership> future =
                 (ClientFuture<ShardMembership>) joined.<ShardMembership>thenApply(unused -> membership);
-        future.runOnFailure(() -> context.runOnLoop(membership::startLeave));
+        future.runOnFailure(() -> context.runOnLoop(membership::abandonJoin));
         return future;
     }
 

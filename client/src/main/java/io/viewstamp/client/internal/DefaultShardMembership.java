@@ -91,6 +91,14 @@ final class DefaultShardMembership implements ShardMembership {
     /** True if the application has left before any replacement or loss of the session. */
     private boolean hasLeftInOrder;
 
+    /** The memberships that later joins inherit from if this join fails; null after a success, or if there is none. */
+    private @Nullable DefaultShardMembership incarnationSource;
+
+    private @Nullable DefaultShardMembership processStartSource;
+
+    /** True if the join's future has failed, so that the application never got this membership. */
+    private boolean isAbandoned;
+
     private boolean joinSent;
     private boolean isMember;
     private boolean leaving;
@@ -241,6 +249,12 @@ final class DefaultShardMembership implements ShardMembership {
         return joined;
     }
 
+    /** Undoes a join whose future has failed. Unlike a leave, this does not make the next join a first one. */
+    void abandonJoin() {
+        isAbandoned = true;
+        leaveWithReason(LossReason.RESIGNED);
+    }
+
     Signal startLeave() {
         hasLeftInOrder |= !leaving && session.findExpiryReason() == null;
         leaveWithReason(LossReason.RESIGNED);
@@ -355,11 +369,22 @@ final class DefaultShardMembership implements ShardMembership {
         ClientContext context = session.getContext();
         ShardRegistry registry = context.getShardRegistry();
         DefaultShardMembership earlier = registry.latestMembershipsById.put(join.getInstanceId(), this);
+        while (earlier != null && earlier.hasJoinFailed() && earlier.processStartSource != null) {
+            earlier = earlier.processStartSource;
+        }
         ProcessStart inherited = earlier != null && earlier.precludesFirstJoin() ? earlier.processStart : null;
+        // A deferred join repeats this method, and then finds itself or a later membership.
+        if (processStart == null && inherited != null) {
+            processStartSource = earlier;
+        }
         processStart = registry.processStarts.computeIfAbsent(
                 getInstanceId(),
                 key -> inherited != null ? inherited : new ProcessStart(context.getRuntime(), setId.namespace()));
         return !processStart.deferJoin(setId.namespace(), context.getNowNanos(), this::sendJoin);
+    }
+
+    private boolean hasJoinFailed() {
+        return isAbandoned || (joined.hasFired() && !isMember);
     }
 
     private boolean precludesFirstJoin() {
@@ -373,6 +398,9 @@ final class DefaultShardMembership implements ShardMembership {
         ShardRegistry.NamespaceInstanceId key =
                 new ShardRegistry.NamespaceInstanceId(setId.namespace(), join.getInstanceId());
         DefaultShardMembership earlier = registry.latestMemberships.get(key);
+        while (earlier != null && earlier.hasJoinFailed() && earlier.incarnationSource != null) {
+            earlier = earlier.incarnationSource;
+        }
         if (earlier != null && !earlier.hasLeftInOrder && !getIncarnations().containsKey(getInstanceId())) {
             if (!earlier.joined.hasFired()) {
                 earlier.joined.addListener(failure -> sendJoin());
@@ -386,6 +414,7 @@ final class DefaultShardMembership implements ShardMembership {
             // Namespaces share no order, so this process ranks last in a new one.
             setIncarnation(1);
         }
+        incarnationSource = earlier != null && !earlier.hasLeftInOrder && earlier.precludesFirstJoin() ? earlier : null;
         registry.latestMemberships.put(key, this);
         return true;
     }
@@ -402,6 +431,9 @@ final class DefaultShardMembership implements ShardMembership {
 
     private void onJoinResult(CommandResult result) {
         isMember = true;
+        if (!isAbandoned) {
+            clearSources();
+        }
         if (result.hasMembership()) {
             info = result.getMembership();
             setIncarnation(info.getIncarnation());
@@ -418,6 +450,12 @@ final class DefaultShardMembership implements ShardMembership {
         }
         joined.fire(null);
         continueLeave();
+    }
+
+    /** Keeps the memberships of a long-lived client from retaining all their predecessors. */
+    private void clearSources() {
+        incarnationSource = null;
+        processStartSource = null;
     }
 
     private ShardRegistry.InstanceId getInstanceId() {
@@ -444,6 +482,7 @@ final class DefaultShardMembership implements ShardMembership {
 
     private void reportReplacement() {
         replaced = true;
+        clearSources();
         session.getContext().getShardRegistry().replacedInstanceIds.add(join.getInstanceId());
         LoggerFactory.getLogger(DefaultShardMembership.class)
                 .info(
