@@ -29,6 +29,9 @@ final class ClientContext {
     /** Paused or throttled streams, which have no call for the core to fail when it closes. Confined to the loop. */
     private final Set<ResumableStream<?>> suspendedStreams = new LinkedHashSet<>();
 
+    /** Each completes the future of a close or leave that waits for shard callbacks. Confined to the loop. */
+    private final Set<Runnable> releaseWaiters = new LinkedHashSet<>();
+
     private final ShardRegistry shardRegistry = new ShardRegistry(this);
     private volatile boolean refusesNewSessions;
 
@@ -129,12 +132,35 @@ final class ClientContext {
         VoidFuture future = new VoidFuture(getResultExecutor());
         runOnLoop(() -> {
             Signal done = operation.get();
-            shardsStopped.get().addListener(failure -> finishWithTimeout(future, description, timeoutNanos, done));
+            Signal stopped = shardsStopped.get();
+            stopped.addListener(failure -> finishWithTimeout(future, description, timeoutNanos, done));
+            addReleaseWaiter(
+                    stopped,
+                    () -> future.fail(Failures.create(
+                            FailureCode.OUTCOME_UNKNOWN,
+                            "a shard callback called System.exit before " + description + " was confirmed")));
         });
         if (ShardHolder.isCallbackBlocking(released)) {
             future.finish(null);
         }
         return future;
+    }
+
+    /** Until {@code stopped} fires, {@link #abortReleaseWaiters} runs {@code onAbort}. */
+    void addReleaseWaiter(Signal stopped, Runnable onAbort) {
+        releaseWaiters.add(onAbort);
+        stopped.addListener(failure -> releaseWaiters.remove(onAbort));
+    }
+
+    boolean hasReleaseWaiters() {
+        return !releaseWaiters.isEmpty();
+    }
+
+    /** Ends only the waits. No grant is resigned, and no session is closed. */
+    void abortReleaseWaiters() {
+        List<Runnable> waiters = List.copyOf(releaseWaiters);
+        releaseWaiters.clear();
+        waiters.forEach(Runnable::run);
     }
 
     private void finishWithTimeout(VoidFuture future, String description, long timeoutNanos, Signal done) {

@@ -77,7 +77,9 @@ public final class DefaultClient implements ViewstampClient {
             context.refuseNewSessions();
             Signal sessionsEnded = Signal.allOf(
                     listSessions().stream().map(DefaultSession::startClose).toList());
-            context.getShardRegistry().createStoppedSignal().addListener(failure -> shutDownAfter(sessionsEnded));
+            Signal stopped = context.getShardRegistry().createStoppedSignal();
+            stopped.addListener(failure -> shutDownAfter(sessionsEnded));
+            context.addReleaseWaiter(stopped, () -> future.finish(null));
         }));
         if (ShardHolder.isCallbackBlocking(
                 membership -> context.equals(membership.getSession().getContext()))) {

@@ -13,6 +13,7 @@ import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.internal.ShardRegistry.ListenerState;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.ShardResignReason;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -64,6 +65,9 @@ final class ShardHolder implements DefaultLeadership.Holder {
     private volatile @Nullable ShardResignReason fault;
 
     private volatile ShardCallbackQueue.@Nullable Task latestTask;
+
+    /** Null while no task of this grant runs. */
+    private final AtomicReference<@Nullable Thread> callbackThread = new AtomicReference<>();
 
     private long lossNanos;
     private long lastCheckNanos;
@@ -212,9 +216,11 @@ final class ShardHolder implements DefaultLeadership.Holder {
     private void submitCallbacks(Runnable callbacks) {
         ShardCallbackQueue.Task task = new ShardCallbackQueue.Task(() -> {
             CALLBACK_MEMBERSHIP.set(membership);
+            callbackThread.set(Thread.currentThread());
             try {
                 callbacks.run();
             } finally {
+                callbackThread.compareAndSet(Thread.currentThread(), null);
                 CALLBACK_MEMBERSHIP.remove();
             }
         });
@@ -258,10 +264,11 @@ final class ShardHolder implements DefaultLeadership.Holder {
     private void checkReleaseTimeout() {
         long nowNanos = context.getNowNanos();
         long startNanos;
+        boolean hasStarted;
         // A callback that starts now either gets the whole timeout, or learns that the grant is given up.
         synchronized (this) {
             ShardCallbackQueue.Task task = Objects.requireNonNull(latestTask);
-            boolean hasStarted = listenerState.callbacks.hasStarted(task);
+            hasStarted = listenerState.callbacks.hasStarted(task);
             startNanos = Math.max(
                     Math.max(lossNanos, task.startNanos),
                     Math.min(callbackStartNanos, listenerState.lastCallbackStartNanos));
@@ -270,17 +277,36 @@ final class ShardHolder implements DefaultLeadership.Holder {
                     releaseAlarm.wakeAt(startNanos + getReleaseTimeoutNanos());
                     return;
                 }
-                if (!membership.getOptions().hasForcedRelease()) {
-                    return;
+                if (membership.getOptions().hasForcedRelease()) {
+                    fault = SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
                 }
-                fault = SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
             }
         }
         if (fault == SHARD_RESIGN_REASON_RELEASE_TIMED_OUT) {
             giveUpGrant();
+        } else if (hasStarted) {
+            checkCallbackExit(nowNanos);
         } else if (!isSerial || membership.getOptions().hasForcedRelease()) {
             checkBypassTimeout(startNanos, nowNanos);
         }
+    }
+
+    /**
+     * A callback in {@link System#exit} waits for the shutdown hooks, so a close or leave in a hook must not wait for
+     * it. The grant stays until the session expires, because its work may run until the process ends.
+     */
+    private void checkCallbackExit(long nowNanos) {
+        Thread thread = callbackThread.get();
+        releaseAlarm.wakeAt(nowNanos + CHECK_INTERVAL_NANOS);
+        if (thread != null && context.hasReleaseWaiters() && isExiting(thread)) {
+            context.abortReleaseWaiters();
+        }
+    }
+
+    private static boolean isExiting(Thread thread) {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getClassName().equals(Runtime.class.getName())
+                        && frame.getMethodName().equals("exit"));
     }
 
     /** Omits pauses of the process, during which the callback ahead of this release could not return. */
