@@ -185,11 +185,20 @@ final class ManagedShardSet extends ShardSet {
                 && request.getStartMicros() != worker.startMicros;
     }
 
+    /** Always false below feature level 3, where {@link Worker#startMicros} is 0. */
+    private static boolean isSameProcess(JoinShardSetRequest request, Worker worker) {
+        return worker.startMicros != 0 && request.getStartMicros() == worker.startMicros;
+    }
+
     private long chooseIncarnation(
             JoinShardSetRequest request, Session session, @Nullable Worker worker, long maxIncarnation) {
         if (request.getIncarnation() != 0) {
             // One from an earlier group below feature level 3 may be too high, and must not outrank later first joins.
-            return Math.min(request.getIncarnation(), maxIncarnation);
+            long repeated = Math.min(request.getIncarnation(), maxIncarnation);
+            // A process whose first join was not answered does not know that its incarnation was raised.
+            return worker != null && isSameProcess(request, worker)
+                    ? Math.max(repeated, worker.getIncarnation())
+                    : repeated;
         }
         if (!table.hasLevelThree) {
             return maxIncarnation;

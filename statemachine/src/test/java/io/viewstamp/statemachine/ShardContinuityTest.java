@@ -11,6 +11,7 @@ import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardResignReason;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -115,6 +116,60 @@ class ShardContinuityTest {
                         .getMessage())
                 .startsWith("instance_id=");
         fleet.start(1, id -> fleet.createJoin(id).setStartMicros(21).setIncarnation(1));
+        assertThat(fleet.getLoads()).containsExactly(12);
+    }
+
+    private long getGeneration(long sessionId) {
+        return fleet.group
+                .call(Request.newBuilder()
+                        .setGetSession(GetSessionRequest.newBuilder().setSessionId(sessionId)))
+                .getGetSession()
+                .getGeneration();
+    }
+
+    @Test
+    void repeatedFirstJoinDoesNotReplaceTheSuccessor() throws IOException {
+        TestFleet.Member unanswered = fleet.join(fleet.createJoin("w0").setStartMicros(10));
+        long generation = getGeneration(unanswered.sessionId);
+        TestFleet.Member successor = fleet.join(fleet.createJoin("w0").setStartMicros(10));
+        fleet.runFor(TestFleet.BATCH_MILLIS);
+        fleet.failOverToRestoredReplica();
+
+        assertThat(unanswered.sendJoin().getWrite().getMembership().getIncarnation())
+                .isEqualTo(unanswered.membership.getIncarnation());
+        unanswered.close();
+        assertThat(unanswered.sendJoin().getFailure().getCode()).isEqualTo(FailureCode.SESSION_NOT_FOUND);
+        assertThat(fleet.getJoinFailure(unanswered.request.toBuilder().setIncarnation(generation))
+                        .getMessage())
+                .startsWith("instance_id=");
+        assertThat(successor.replacedMemberId).isZero();
+        assertThat(successor.getShards()).hasSize(12);
+    }
+
+    @Test
+    void processWithAnOlderSessionReturnsAfterAnUnansweredFirstJoin() throws IOException {
+        assertReturnAfterUnansweredJoin(10, 20);
+    }
+
+    @Test
+    @ExpectedFailure("A successor whose clock is behind is refused after an unanswered first join on an older session")
+    void processWhoseClockIsBehindReturnsAfterAnUnansweredFirstJoin() throws IOException {
+        assertReturnAfterUnansweredJoin(9000, 20);
+    }
+
+    private void assertReturnAfterUnansweredJoin(long predecessorStartMicros, long startMicros) throws IOException {
+        long sessionId = fleet.group.openSession(TestFleet.TTL_MILLIS);
+        long generation = getGeneration(sessionId);
+        TestFleet.Member predecessor = fleet.join(fleet.createJoin("w0").setStartMicros(predecessorStartMicros));
+        JoinShardSetRequest.Builder join = fleet.createJoin("w0").setStartMicros(startMicros);
+        fleet.group.execute(
+                Command.newBuilder().setJoinShardSet(join.clone().setSession(Requests.toSessionRef(sessionId))));
+        endAllMembers(true);
+        fleet.failOverToRestoredReplica();
+
+        fleet.start(1, id -> join.setIncarnation(generation));
+
+        assertThat(fleet.getJoinFailure(createRejoin(predecessor)).getMessage()).startsWith("instance_id=");
         assertThat(fleet.getLoads()).containsExactly(12);
     }
 
