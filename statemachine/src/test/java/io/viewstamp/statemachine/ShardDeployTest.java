@@ -10,6 +10,7 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -283,6 +284,30 @@ class ShardDeployTest {
         // Of 600 workers, independent choices are expected to leave 35 idle and to give 9 a shard of every set.
         assertThat(Collections.frequency(counts, 0)).isLessThan(55);
         assertThat(Collections.frequency(counts, 5)).isLessThan(20);
+    }
+
+    @Test
+    void leastLoadedOfThirtyTwoWorkersGetsTheShardOfAnotherSet() {
+        assertThat(listOwnersOfTwoSets(32)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedFailure("Only 32 equally loaded workers are compared by their shards in other sets")
+    void leastLoadedOfOneHundredWorkersGetsTheShardOfAnotherSet() {
+        assertThat(listOwnersOfTwoSets(100)).doesNotHaveDuplicates();
+    }
+
+    /** The two sets together have one shard per worker. */
+    private static List<String> listOwnersOfTwoSets(int workerCount) {
+        TestGroup group = TestGroup.createActive();
+        List<String> owners = new ArrayList<>();
+        for (String name : List.of("a", "b")) {
+            TestFleet workers = new TestFleet(group, name, workerCount / 2);
+            workers.start(workerCount);
+            owners.addAll(workers.getOwners().values());
+        }
+        assertThat(owners).hasSize(workerCount);
+        return owners;
     }
 
     private static List<Integer> countShardsOfThirtyWorkers(IntFunction<TestFleet> factory, int joinIntervalMillis) {
