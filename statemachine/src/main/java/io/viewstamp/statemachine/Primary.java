@@ -105,7 +105,7 @@ final class Primary {
                 && admission.hasRoomForKey(put.write())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
-            if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode())) {
+            if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode(), caller.isNode())) {
                 return false;
             }
             checkSubmitted(log.submit(put, caller));
@@ -130,7 +130,11 @@ final class Primary {
                     .setMaxResponseBytes(options.maxResponseBytes()));
         }
         WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
-        if (!tryChargeWrite(cost, WriteAdmission.isEssential(entry.getWrite().getCommand()) || caller.isNode())) {
+        Command admitted = entry.getWrite().getCommand();
+        if (!tryChargeWrite(
+                cost,
+                WriteAdmission.isEssential(admitted) || caller.isNode(),
+                WriteAdmission.isNeededForDeletion(admitted, caller))) {
             return false;
         }
         checkSubmitted(log.submit(entry.build(), decoded, caller));
@@ -154,8 +158,10 @@ final class Primary {
         }
     }
 
-    private boolean tryChargeWrite(WriteCost cost, boolean isEssential) {
-        return backlog.hasRoom(cost) && context.tryChargeWrite(cost.getBytes(), isEssential);
+    private boolean tryChargeWrite(WriteCost cost, boolean isEssential, boolean isNeededForDeletion) {
+        return backlog.hasRoom(cost)
+                && (context.tryChargeWrite(cost.getBytes(), isEssential)
+                        || (isNeededForDeletion && context.tryChargeDeletion(cost.getBytes())));
     }
 
     private void countRevocation(Command command, int increment) {

@@ -82,6 +82,11 @@ public interface ServiceContext {
         return true;
     }
 
+    /** Charges a deletion that {@link #tryChargeWrite} has refused to the allowance of members that lack disk space. */
+    default boolean tryChargeDeletion(long costBytes) {
+        return false;
+    }
+
     /** As {@link #findMemberShortage}, for one more stream on this node. */
     default @Nullable String findStreamShortage() {
         return null;

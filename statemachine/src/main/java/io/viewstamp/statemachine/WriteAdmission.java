@@ -111,6 +111,19 @@ final class WriteAdmission {
         };
     }
 
+    /** Returns true for a deletion of keys, for the registration that precedes it, and for what a node writes to delete a namespace. */
+    static boolean isNeededForDeletion(Command command, Caller caller) {
+        return switch (command.getBodyCase()) {
+            case DELETE_RANGE, REGISTER_CLIENT -> true;
+            case TXN ->
+                caller.isNode()
+                        || (containsOperation(command.getTxn(), TxnOperation::hasDeleteRange)
+                                && !containsOperation(command.getTxn(), TxnOperation::hasPut));
+            case IMPORT_KEYS -> false;
+            default -> caller.isNode();
+        };
+    }
+
     /** Returns true if {@code write} certainly fits, so that it needs no {@link #admitWrite}. */
     boolean hasRoomForKey(KeyWrite write) {
         int bytes = HeapSizes.estimateRecord(

@@ -19,6 +19,9 @@ public final class MemberCapacity {
     /** Small writes may add this much to each window, so that a bulk load does not starve them. */
     private static final long ALLOWANCE_BYTES = 80 * 1024;
 
+    /** The total for deletions while the node is overcommitted because no checkpoint fits on its disk. */
+    static final long DELETION_ALLOWANCE_BYTES = 256 * 1024;
+
     private final boolean isLocal;
     private final WriteWindow window = new WriteWindow();
     private final WriteWindow allowance = new WriteWindow();
@@ -26,6 +29,7 @@ public final class MemberCapacity {
     private volatile boolean reachable = true;
     private boolean isReportUsed;
     private long firstUseNanos;
+    private long deletionBytes;
 
     MemberCapacity(boolean isLocal) {
         this.isLocal = isLocal;
@@ -47,6 +51,9 @@ public final class MemberCapacity {
     synchronized void setReport(CapacityReport newReport) {
         report = newReport;
         isReportUsed = false;
+        if (!newReport.getPressure().getIsOvercommitted()) {
+            deletionBytes = 0;
+        }
     }
 
     public void setReachable(boolean reachable) {
@@ -60,6 +67,17 @@ public final class MemberCapacity {
 
     public boolean isOvercommitted() {
         return getReport().getPressure().getIsOvercommitted();
+    }
+
+    /** Returns false if this node is overcommitted, unless a deletion of {@code bytes} may let its checkpoint fit on its disk. */
+    public synchronized boolean admitsDeletion(long bytes) {
+        MemoryPressure pressure = getReport().getPressure();
+        return !pressure.getIsOvercommitted()
+                || (pressure.getLacksDiskSpace() && deletionBytes + bytes <= DELETION_ALLOWANCE_BYTES);
+    }
+
+    public synchronized void chargeDeletion(long bytes) {
+        deletionBytes += bytes;
     }
 
     public boolean cannotFreeLog() {

@@ -31,6 +31,9 @@ public final class MemoryLedger {
     /** Placement leaves this fraction of the memory limit free, so that a repair does not end a node's writes. */
     private static final int PLACEMENT_MARGIN_DIVISOR = 20;
 
+    /** Beyond the disk's limit, the entries between two updates may take this fraction of the free space. */
+    private static final int RECEIVED_DISK_DIVISOR = 16;
+
     /** The heap of an empty replica, with its entries in the gossip and the catalog. */
     private static final int REPLICA_BYTES = 48 * 1024;
 
@@ -148,6 +151,12 @@ public final class MemoryLedger {
         // A byte of state takes two on the disk.
         long diskBytes = (getDiskLimitBytes() + disk.getWalBytes() / 2 - disk.getUsedBytes()) / 2;
         return receivedBytes.get() + addedBytes < Math.min(diskBytes, plan.getFreeCatchUpBytes() - unmeasuredBytes);
+    }
+
+    /** Returns true if the entries since the last update fit into the memory as state, and take little of the free disk space. */
+    public boolean canStoreReceivedEntries() {
+        return receivedBytes.get()
+                < Math.min(disk.freeBytes() / RECEIVED_DISK_DIVISOR, plan.getFreeCatchUpBytes() - unmeasuredBytes);
     }
 
     /** Returns false if a member that is behind must not add history, as it may never reach the next compaction. The last message that it lacks may add a little more, since a view change may need it. */

@@ -54,6 +54,7 @@ final class EntryFilter {
     private long unexecutedBytes;
 
     private boolean wasLoading;
+    private boolean wasStateReplaced;
 
     /** @param estimatorFactory see {@link io.viewstamp.statemachine.GroupService#createCostEstimator} */
     EntryFilter(MemoryLedger ledger, Supplier<ToLongFunction<byte[]>> estimatorFactory) {
@@ -63,10 +64,12 @@ final class EntryFilter {
 
     void tick(long currentStateBytes, boolean isLoading, long nowNanos) {
         stateBytes = currentStateBytes;
-        if (ledger.canEnlargeState(0) || (wasLoading && unexecutedBytes <= TOLERATED_GROWTH_BYTES)) {
+        // What a load or a download adds is stored already, and hasRoom limits the entries that arrive meanwhile.
+        if (ledger.canEnlargeState(0) || wasLoading || wasStateReplaced) {
             admittedStateBytes = stateBytes;
         }
         wasLoading = isLoading;
+        wasStateReplaced = false;
         unexecutedBytes = isLoading ? unexecutedBytes : 0;
         if (lacksRoomForRefusedEntry()) {
             lackingRoomNanos = nowNanos;
@@ -81,6 +84,7 @@ final class EntryFilter {
 
     /** The replica has skipped the refused entries. */
     void onStateReplaced() {
+        wasStateReplaced = true;
         refusedBytes = NOT_REFUSING;
         unexecutedBytes = 0;
     }
@@ -168,6 +172,12 @@ final class EntryFilter {
                         || (ledger.canReceiveEntries(addedBytes)
                                 && (lag == Lag.NONE || ledger.canEnlargeHistory(lag == Lag.ONE_MESSAGE))))
                 && (ledger.canEnlargeState(addedBytes + (wasLoading ? unexecutedBytes : 0))
-                        || (isOrdinary && stateBytes + unexecutedBytes <= admittedStateBytes + TOLERATED_GROWTH_BYTES));
+                        || (isOrdinary && isGrowthTolerated()));
+    }
+
+    /** Unexecuted entries may be overwrites, so they count as growth only if the node could not store them otherwise. */
+    private boolean isGrowthTolerated() {
+        long pendingBytes = !wasLoading && ledger.canStoreReceivedEntries() ? 0 : unexecutedBytes;
+        return stateBytes + pendingBytes <= admittedStateBytes + TOLERATED_GROWTH_BYTES;
     }
 }

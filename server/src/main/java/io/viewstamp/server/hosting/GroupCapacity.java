@@ -70,6 +70,18 @@ final class GroupCapacity {
         return false;
     }
 
+    /** See {@link ServiceContext#tryChargeDeletion}. */
+    boolean tryChargeDeletion(long costBytes) {
+        if (costBytes > MAX_SMALL_WRITE_BYTES
+                || !essentialWindow.isOpen()
+                || !getMembers().stream().allMatch(member -> member.admitsDeletion(costBytes))) {
+            return false;
+        }
+        essentialWindow.charge(costBytes);
+        members.forEach(member -> member.chargeDeletion(costBytes));
+        return true;
+    }
+
     private boolean needsOvercommittedMember() {
         return getMembers().stream().anyMatch(MemberCapacity::isOvercommitted)
                 && (ledger.getMember(group.getNodeName()).isOvercommitted() || !isMajorityFollowingLog());

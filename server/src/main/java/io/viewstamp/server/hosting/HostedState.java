@@ -183,6 +183,11 @@ final class HostedState implements ServiceContext {
     }
 
     @Override
+    public boolean tryChargeDeletion(long costBytes) {
+        return group.getCapacity().tryChargeDeletion(costBytes);
+    }
+
+    @Override
     public @Nullable String findStreamShortage() {
         return replicaLoop.getContext().ledger().findStreamShortage();
     }

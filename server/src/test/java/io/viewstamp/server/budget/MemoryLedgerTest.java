@@ -59,6 +59,26 @@ class MemoryLedgerTest {
     }
 
     @Test
+    void overcommittedNodeAdmitsLimitedDeletionsOnlyIfItLacksDiskSpace() {
+        MemberCapacity member = ledger.getMember("n1");
+        reportUsage(350, 100, 0);
+        assertThat(member.admitsDeletion(1)).isFalse();
+
+        ledger.openAccount(1).setLacksDiskSpace(true);
+        reportUsage(350, 100, 0);
+        assertThat(member.admitsDeletion(MemberCapacity.DELETION_ALLOWANCE_BYTES))
+                .isTrue();
+
+        member.chargeDeletion(MemberCapacity.DELETION_ALLOWANCE_BYTES);
+        reportUsage(350, 100, 0);
+        assertThat(member.admitsDeletion(1)).isFalse();
+
+        reportUsage(350, 0, 0);
+        reportUsage(350, 100, 0);
+        assertThat(member.admitsDeletion(1)).isTrue();
+    }
+
+    @Test
     void walQueueAndSnapshotsDelayWritesAndRefuseNone() {
         assertThat(reportUsage(250, 50, 60).getWindowBytes()).isPositive();
         ledger.setStorageQueueBytes(80 * MEBIBYTE);

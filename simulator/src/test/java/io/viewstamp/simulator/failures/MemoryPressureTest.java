@@ -229,6 +229,80 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertStateStaysWithinHeap(backup);
     }
 
+    /** The disk has room for a checkpoint and the log, but is far beyond the limit of {@code disk_bytes}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupBeyondItsDiskLimitCatchesUpUnderOverwrites(boolean isRestarted) {
+        startCluster();
+        putSmallKeys(20_000);
+        String value = VALUE.substring(15_000);
+        client.put("key", value);
+        ScriptedNode backup = cluster.getNode(backups.getFirst());
+        backup.setDiskSpace(new DiskSpace(1L << 30, 60 << 20));
+        cluster.runForMillis(1000);
+
+        if (isRestarted) {
+            backup.kill();
+        } else {
+            backup.pause(2000);
+        }
+        client.startCalls(400, 5, _ -> client.namespace.putAsync("key", value));
+        if (isRestarted) {
+            backup.start();
+        }
+        client.startCalls(1600, 5, _ -> client.namespace.putAsync("key", value)).forEach(client::await);
+        cluster.runForMillis(200);
+
+        assertThat(haveEqualCommitNumbers()).isTrue();
+    }
+
+    @Test
+    void backupBeyondItsDiskLimitFollowsTheLogAfterADownload() {
+        startCluster(createOptions(NamespaceOptions.DEFAULT, 1 << 20, 1L << 30, 16_384));
+        ScriptedNode backup = cluster.getNode(backups.getFirst());
+        backup.setDiskSpace(new DiskSpace(1L << 30, 60 << 20));
+        cluster.runForMillis(1000);
+        runDuringPause(
+                backups.getFirst(), () -> IntStream.range(0, 60).forEach(_ -> client.put("large", VALUE.repeat(25))));
+        cluster.runForMillis(10_000);
+
+        client.put("large", VALUE.repeat(25));
+
+        cluster.waitUntil("the backup has caught up", this::haveEqualCommitNumbers);
+        assertThat(backup.countEvents(ProtocolEvent.CHECKPOINT_DOWNLOAD_STARTED))
+                .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionFreesAnOvercommittedGroupWhoseCheckpointDoesNotFitOnDisk(boolean isTransaction) {
+        startCluster(LIMITS);
+        putValues("key", 220);
+        Command put = Command.newBuilder()
+                .setPut(PutRequest.newBuilder()
+                        .setKey(ByteString.copyFromUtf8("lock"))
+                        .setValue(ByteString.copyFromUtf8(VALUE.substring(18_500)))
+                        .setSessionId(client.openSession().getId()))
+                .build();
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).setDiskSpace(new DiskSpace(1L << 30, 3 << 20)));
+        cluster.runForMillis(1000);
+        client.startCalls(2500, 5, _ -> client.namespace.getRaw().execute(put));
+        cluster.runForMillis(30_000);
+        assertThatThrownBy(() -> client.await(client.namespace.getRaw().execute(put)))
+                .hasMessageContaining("timeout elapsed");
+
+        ScriptedClient operator = new ScriptedClient(cluster, "operator");
+        if (isTransaction) {
+            operator.await(operator.namespace.commitAsync(Transaction.of(Operation.delete(KeyRange.prefix("key")))));
+        } else {
+            operator.await(operator.namespace.deleteAsync(KeyRange.prefix("key")));
+        }
+        cluster.runForMillis(60_000);
+
+        client.await(client.namespace.getRaw().execute(put));
+        assertThat(getUsedBytes(primary, "heap_bytes")).isLessThan(HEAP_BYTES / 2);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void memberWithoutDiskSpaceForACheckpointStopsNoOverwrite(boolean isPrimary) {
