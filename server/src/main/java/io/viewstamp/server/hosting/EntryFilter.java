@@ -49,6 +49,8 @@ final class EntryFilter {
     private Lag refusedLag = Lag.NONE;
     private long refusingSinceNanos;
     private long lackingRoomNanos;
+    private long lastRefusalNanos;
+    private boolean isResendRequested;
 
     /** The cost of the entries since the last tick or, while the state is being loaded, since the load began. */
     private long unexecutedBytes;
@@ -92,6 +94,18 @@ final class EntryFilter {
     /** Returns true if the replica has been without memory for its next entry for longer than a checkpoint takes. */
     boolean isStuck(long nowNanos) {
         return refusedBytes != NOT_REFUSING && nowNanos - refusingSinceNanos >= STUCK_TIMEOUT_NANOS;
+    }
+
+    /** Returns true, once per refusal, if the refused entry should be sent again because it fits or the quorum needs it. */
+    boolean pollResendRequest(boolean isEntryCommitted, long nowNanos) {
+        if (refusedBytes == NOT_REFUSING
+                || isResendRequested
+                || nowNanos - lastRefusalNanos < QUORUM_TIMEOUT_NANOS
+                || (isEntryCommitted && lacksRoomForRefusedEntry())) {
+            return false;
+        }
+        isResendRequested = true;
+        return true;
     }
 
     long getUnexecutedBytes() {
@@ -145,6 +159,8 @@ final class EntryFilter {
                     refusedBytes = bytes;
                     lackingRoomNanos = nowNanos;
                     refusedLag = lag;
+                    lastRefusalNanos = nowNanos;
+                    isResendRequested = false;
                 }
                 return entries.subList(0, index);
             }

@@ -242,7 +242,13 @@ final class GroupBudget {
         }
         // The replica appends nothing of a Prepare that leaves a gap, or that it has already.
         if (message instanceof Message.Prepare prepare) {
-            long knownCount = group.getReplica().getReport().opNumber() + 1 - prepare.firstOpNumber();
+            long opNumber = group.getReplica().getReport().opNumber();
+            long knownCount = opNumber + 1 - prepare.firstOpNumber();
+            if (knownCount < 0 && entryFilter.pollResendRequest(prepare.commitNumber() > opNumber, nowNanos)) {
+                // A backup reports a gap again only in reply to a Commit, which a primary omits while it sends
+                // Prepares.
+                return new Message.Commit(prepare.commitNumber(), prepare.firstOpNumber() - 1, 0);
+            }
             if (knownCount < 0 || knownCount >= prepare.entries().size()) {
                 return message;
             }

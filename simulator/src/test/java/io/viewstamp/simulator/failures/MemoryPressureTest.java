@@ -257,6 +257,23 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
+    void fullBackupCatchesUpAfterARestartUnderSmallWrites() {
+        startCluster(LIMITS);
+        putValues("key", 220);
+        putValues("key", 220);
+        ScriptedNode backup = cluster.getNode(backups.getFirst());
+        IntFunction<CompletableFuture<Long>> put = _ -> client.namespace.putAsync("key0", VALUE.substring(19_500));
+        backup.kill();
+        client.startCalls(400, 5, put);
+
+        backup.start();
+        client.startCalls(1600, 5, put);
+
+        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList())
+                .allSatisfy(member -> assertThat(member.getCommitNumber()).isGreaterThan(2400));
+    }
+
+    @Test
     void backupBeyondItsDiskLimitFollowsTheLogAfterADownload() {
         startCluster(createOptions(NamespaceOptions.DEFAULT, 1 << 20, 1L << 30, 16_384));
         ScriptedNode backup = cluster.getNode(backups.getFirst());
