@@ -323,6 +323,38 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
+    void repetitionOfARefusedFirstJoinIsAFirstJoin() {
+        sendJoin(OPTIONS).reject(FailureCode.INVALID_ARGUMENT);
+
+        assertThat(sendJoin(OPTIONS).getCommand().getJoinShardSet().getIncarnation())
+                .isZero();
+    }
+
+    @Test
+    void repetitionOfARefusedRejoinIsNotAFirstJoin() {
+        acceptJoin(sendJoin(OPTIONS));
+        grants.reject(FailureCode.SESSION_NOT_FOUND);
+        sendJoin(OPTIONS).reject(FailureCode.INVALID_ARGUMENT);
+
+        assertThat(sendJoin(OPTIONS).getCommand().getJoinShardSet().getIncarnation())
+                .isEqualTo(INCARNATION);
+    }
+
+    @Test
+    void replacedClientDisplacesNobodyAfterARefusedJoinInAnotherNamespace() {
+        acceptJoin(sendJoin(OPTIONS));
+        reportReplacement(MEMBER_ID);
+        confirmCommands();
+        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
+                .setNamespace("other")
+                .build();
+        session = cluster.openSession(worker.getNamespace("other"), 9000);
+        failJoin("t", JoinFailure.REFUSED);
+
+        assertThat(sendJoinOfNewSet(session).getIncarnation()).isOne();
+    }
+
+    @Test
     void replacedClientDisplacesNobodyInAnotherNamespace() {
         acceptJoin(sendJoin(OPTIONS));
         reportReplacement(MEMBER_ID);

@@ -354,6 +354,9 @@ final class DefaultShardMembership implements ShardMembership {
                 Command.newBuilder().setJoinShardSet(request).build(),
                 this::onJoinResult,
                 failure -> {
+                    if (incarnation == 0 && session.isOpen() && failure.getCode() != FailureCode.ALREADY_EXISTS) {
+                        removeFirstJoinRecords();
+                    }
                     reportJoinFailure(failure);
                     reject(failure);
                 },
@@ -383,6 +386,17 @@ final class DefaultShardMembership implements ShardMembership {
         return !processStart.deferJoin(setId.namespace(), context.getNowNanos(), this::sendJoin);
     }
 
+    /** A refused join has had no effect, so its repetition is a first join, unless a later join was sent meanwhile. */
+    private void removeFirstJoinRecords() {
+        ShardRegistry registry = session.getContext().getShardRegistry();
+        ShardRegistry.NamespaceInstanceId key =
+                new ShardRegistry.NamespaceInstanceId(setId.namespace(), join.getInstanceId());
+        if (equals(registry.latestMemberships.get(key))) {
+            registry.incarnations.remove(getInstanceId());
+            registry.processStarts.remove(getInstanceId());
+        }
+    }
+
     private boolean hasJoinFailed() {
         return isAbandoned || (joined.hasFired() && !isMember);
     }
@@ -410,7 +424,9 @@ final class DefaultShardMembership implements ShardMembership {
                 setIncarnation(Objects.requireNonNull(getIncarnations().get(earlier.getInstanceId())));
             }
         }
-        if (earlier == null && registry.replacedInstanceIds.contains(join.getInstanceId())) {
+        boolean isNewNamespace = earlier == null
+                || (earlier.hasJoinFailed() && !getIncarnations().containsKey(getInstanceId()));
+        if (isNewNamespace && registry.replacedInstanceIds.contains(join.getInstanceId())) {
             // Namespaces share no order, so this process ranks last in a new one.
             setIncarnation(1);
         }
