@@ -29,7 +29,7 @@ counted as a restore after a seal. Locks now also wait if the backup is older th
 was deleted during its own wait for locks (`LockReplacementTest.restoreAfterTheDeletionOfASuccessorStillDelaysLocks`).
 
 **A lock of npm's `etcd3` that was held across the upgrade did not count,** as the same tester found. At the rise to level 3, each ephemeral key
-without a value now counts as a lock (`LifecycleTest.lockFromBeforeFeatureLevelThreeCountsWithItsTtl`).
+without a value now counts as a lock (`LifecycleTest.lockFromBeforeFeatureLevelThreeCountsWithItsTtl`). So does [its election](bug-npm-election-across-upgrade.md).
 
 **Still open.** Three cases cannot be told from ones that must not wait:
 

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
@@ -39,14 +40,16 @@ final class GrantDelay {
 
     /**
      * Runs at the rise to feature level 3. The state does not tell which puts were conditional, but a key without a value
-     * may be the lock of npm's etcd3. It may also be a marker, so its whole TTL counts only until its session ends.
+     * may be the lock of npm's etcd3, and one that ends with its decimal session id that library's election. It may also
+     * be a marker, so its whole TTL counts only until its session ends.
      */
     static void recordEarlierLocks(NamespaceState state) {
         for (Session session : state.sessions.getSessions()) {
             if (session.ttlMillis > Limits.MAX_LOCK_TTL_MILLIS
                     && state.keys.getSessionKeys(session.id).stream()
                             .map(key -> Objects.requireNonNull(state.keys.tree.get(key.toByteArray())))
-                            .anyMatch(record -> Records.getValue(record).isEmpty())) {
+                            .anyMatch(record -> Records.getValue(record).isEmpty()
+                                    || Records.getKey(record).endsWith(ByteString.copyFromUtf8("/" + session.id)))) {
                 state.sessions.earlierLockSessionIds.add(session.id);
                 state.sessions.maxLockTtlMillis = Limits.MAX_LOCK_TTL_MILLIS;
             }

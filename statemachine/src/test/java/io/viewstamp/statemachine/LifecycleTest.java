@@ -110,6 +110,25 @@ class LifecycleTest {
     }
 
     @Test
+    void npmElectionFromBeforeFeatureLevelThreeCountsWithItsTtl() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 2;
+        group.execute(activate(1, 0, 0));
+        // The key has the decimal id, which equals the hexadecimal one below 10.
+        for (int index = 0; index < 10; index++) {
+            group.openSession(10_000);
+        }
+        long sessionId = group.openSession(900_000);
+        group.execute(putEphemeral("election/dispatch/" + sessionId, "leader", sessionId));
+        group.execute(putEphemeral("event/" + sessionId, "data", group.openSession(3_600_000)));
+
+        group.supportedFeatureLevel = 3;
+
+        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
+                .isEqualTo(900_000);
+    }
+
+    @Test
     void emptyKeyFromBeforeFeatureLevelThreeCountsOnlyUntilItsSessionEnds() throws IOException {
         TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
         group.supportedFeatureLevel = 2;
