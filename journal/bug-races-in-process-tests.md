@@ -15,21 +15,11 @@
 | `ShardsTest`, partitioned worker | A shell had 450 ms to release its shard | A TTL of 10 s instead of 3 s |
 | `ViewstampClusterTest`, cut-off leader | A session of 2 s could expire before the fault | 8 s |
 
+`ElectTest` and `ExampleWorkersTest` keep their TTL of 3 s, because the time that it leaves the watchdog is what they check. A stall of about half a second can still fail them.
+
 **Review** by a developer (a model) who wrote none of these changes. A timeout of 2 minutes for the deletion in `ClientClusterTest` was undone. Its 30 s had
 exposed [a restarted wait](bug-deletion-wait-restarts.md) of 31 s, which the longer timeout would accept. `ShardsTest` and `ViewstampClusterTest` keep all their
 assertions, but no longer show that a TTL of 3 s or 2 s suffices.
 
-## `ElectTest` and `ExampleWorkersTest`
-
-A developer (a model) injected stalls with SIGSTOP. With their TTL of 3 s, the tests depended on two intervals:
-
-| Interval | At 3 s | At 10 s | Injected stalls | Failures at 3 s | At 10 s |
-|---|---|---|---|---|---|
-| From the watchdog's deadline to the expiry | 450 ms | 1.5 s | Only the watchdog, 0.8-1.3 s | The paused leader, 5 of 6 runs | 0 of 6 |
-| From a due renewal to the loss | 1.1 s | 3.7 s | All JVMs, workers and watchdogs, 2.5 s | `ExampleWorkersTest`, 1 of 1 | 0 of 1 |
-
-Stalls of 0.6 s of all these processes failed nothing in one run, because the nodes then postpone expiry.
-
-Both tests now use 10 s, with the same assertions, so only longer stalls can fail them. They no longer show that the commands keep a session of 3 s.
-`WatchdogTest` checks the 450 ms instead, in polls that a stall or a busy CPU delays as much as the watchdog; 3 of its 30 samples may be late.
-It measures 45-75 ms, and no more beside 12 busy processes on three cores. A watchdog that waits 450 ms before SIGKILL fails it, and passed one run of the former paused-leader test.
+**An attempt that was undone.** With a TTL of 10 s, `ElectTest` survived injected stalls of the watchdog (0 of 6 runs failed, instead of 5), and a separate test sampled
+the watchdog's latency. An independent tester (a model) showed that a kill deadline which is 1 s late would then pass, so the TTL of 3 s stays.

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The default TTL of 10 s tolerates stalls of the machine. WatchdogTest checks the kill latency that a TTL of 3 s requires. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ElectTest {
     /**
@@ -171,7 +170,8 @@ class ElectTest {
 
     @Test
     void daemonThatResetsItsLimitsEndsWithAKilledLeader() throws Exception {
-        Process elect = cli.startProcess("elect", "daemon", "--", "sh", "-c", UNMARKED_DAEMON + "sleep 600");
+        Process elect =
+                cli.startProcess("elect", "daemon", "--ttl", "3s", "--", "sh", "-c", UNMARKED_DAEMON + "sleep 600");
         List<Long> pids = readPids(elect);
 
         killBeforeWatchdogRuns(elect);
@@ -216,7 +216,7 @@ class ElectTest {
     void shellOptionsOfTheCallerDoNotDisableTheWatchdog() throws Exception {
         Process elect = cli.startThroughLauncher(
                 Map.of("TREE", PROCESS_TREE, "SHELLOPTS", "errexit:nounset"),
-                "elect settings -- sh -c \"unset SHELLOPTS; $TREE\"");
+                "elect settings --ttl 3s -- sh -c \"unset SHELLOPTS; $TREE\"");
         List<Long> pids = readPids(elect);
 
         Signal.KILL.sendToProcess(elect.pid());
@@ -253,8 +253,8 @@ class ElectTest {
 
     @Test
     void treeOfAKilledReaperEndsBeforeTheSuccessorLeads() throws Exception {
-        Process elect =
-                cli.startProcess("elect", "reaper", "--", "sh", "-c", UNMARKED_DAEMON + "echo $PPID; sleep 600");
+        Process elect = cli.startProcess(
+                "elect", "reaper", "--ttl", "3s", "--", "sh", "-c", UNMARKED_DAEMON + "echo $PPID; sleep 600");
         List<Long> pids = readPids(elect);
 
         Signal.KILL.sendToProcess(readPids(elect).getFirst());
@@ -267,7 +267,7 @@ class ElectTest {
     void chainOfForksEndsBeforeTheLeaderResigns(@TempDir Path directory) throws Exception {
         Path steps = directory.resolve("steps");
         String chain = "step() { echo >>\"$0\" && (($1 < 5000)) && { step $(($1 + 1)) & }; }; step 0";
-        Process elect = cli.startProcess("elect", "chain", "--", "bash", "-c", chain, steps.toString());
+        Process elect = cli.startProcess("elect", "chain", "--ttl", "3s", "--", "bash", "-c", chain, steps.toString());
 
         assertThat(elect.waitFor()).isZero();
         long stepCount = Files.size(steps);
@@ -336,7 +336,7 @@ class ElectTest {
     }
 
     private Process startTree(String election) {
-        return cli.startProcess("elect", election, "--", "sh", "-c", PROCESS_TREE);
+        return cli.startProcess("elect", election, "--ttl", "3s", "--", "sh", "-c", PROCESS_TREE);
     }
 
     private static List<Long> readPids(Process elect) throws IOException {

@@ -30,10 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ExampleWorkersTest {
     private static final int SHARD_COUNT = 6;
-
-    /** Tolerates stalls of the machine. WatchdogTest checks the kill latency that a TTL of 3 s requires. */
-    private static final int TTL_SECONDS = 10;
-
+    private static final int TTL_SECONDS = 3;
     private static final Pattern STEP = Pattern.compile("working shard=(\\d+) token=(\\d+)\n");
 
     private final Map<String, Process> workers = new HashMap<>();
