@@ -19,3 +19,4 @@ would be an outage, so that list still fails beyond `history_bytes`.
 **Test.** `MemoryPressureTest.pagedListOfAFullNode...`, `backupOfAFullNode...` and `listOfSingleKeys...`; `slowPagedList...` is an expected failure.
 
 **Cost.** A list can slow its namespace's writes for 30 s plus 1 s per MiB of state, and large writes can time out meanwhile.
+This now applies [only to nearly full nodes](bug-list-delays-writes-on-node-with-free-memory.md).

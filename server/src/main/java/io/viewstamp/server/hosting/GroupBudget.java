@@ -180,7 +180,11 @@ final class GroupBudget {
 
     private void updateListings() {
         HostedState state = group.getState();
-        listings.update(state.getService(), state.getHistoryLimits().pinnedBytes(), group.getNanoTime());
+        listings.update(
+                state.getService(),
+                state.getHistoryLimits().pinnedBytes(),
+                group.getCapacity().hasNearlyFullMember(),
+                group.getNanoTime());
     }
 
     /** See {@link io.viewstamp.statemachine.ServiceContext#getProtectedRevision}. */

@@ -21,6 +21,8 @@ final class GroupCapacity {
     /** The window of a group's deletions, sessions and elections while that of a member is closed. */
     private static final int ESSENTIAL_WINDOW_BYTES = 80 * 1024;
 
+    private static final int NEARLY_FULL_PERCENT = 90;
+
     private final HostedGroup group;
     private final MemoryLedger ledger;
     private final WriteWindow essentialWindow = new WriteWindow();
@@ -189,6 +191,17 @@ final class GroupCapacity {
             limitBytes = Math.min(limitBytes, member.getReport().getGroupHistoryBytes());
         }
         return limitBytes;
+    }
+
+    /** Returns true if a reachable member uses {@link #NEARLY_FULL_PERCENT} of the limit of its memory or disk. */
+    boolean hasNearlyFullMember() {
+        for (MemberCapacity member : getMembers()) {
+            CapacityReport report = member.getReport();
+            if (report.getUsedBytes() >= report.getLimitBytes() / 100 * NEARLY_FULL_PERCENT) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns true if a member has no memory for the log of this or another group. */

@@ -6,7 +6,7 @@ import io.viewstamp.statemachine.HistoryPins;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets a paged list or a backup finish on a node with little room for history: once the list needs half of the group's
+ * Lets a paged list or a backup finish on a nearly full node, which keeps little history: once the list needs half of the group's
  * limit, the primary slows the writes and compacts nothing that the list needs. A slow list loses this protection, because
  * a reader must not delay writes without a bound.
  */
@@ -25,12 +25,15 @@ final class ListingThrottle {
     private long limitBytes;
     private long listedBytes;
 
-    /** @param historyLimitBytes what the group may keep for its readers at present */
-    void update(GroupService service, long historyLimitBytes, long nowNanos) {
+    /**
+     * @param historyLimitBytes what the group may keep for its readers at present
+     * @param hasNearlyFullMember if false, no write waits, and a list beyond {@code historyLimitBytes} ends as compacted
+     */
+    void update(GroupService service, long historyLimitBytes, boolean hasNearlyFullMember, long nowNanos) {
         limitBytes = historyLimitBytes;
         listedBytes = service.getListedHistoryBytes();
         isProtecting = false;
-        if (listedBytes <= limitBytes / 2) {
+        if (!hasNearlyFullMember || listedBytes <= limitBytes / 2) {
             return;
         }
         long revision = service.getHistoryPins().getOldestListingRevision();

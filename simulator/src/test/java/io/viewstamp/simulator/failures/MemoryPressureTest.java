@@ -44,6 +44,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -290,9 +291,8 @@ class MemoryPressureTest extends ScriptedFailureTest {
                 .isPositive();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deletionFreesAnOvercommittedGroupWhoseCheckpointDoesNotFitOnDisk(boolean isTransaction) {
+    /** Returns the put whose repetitions have overcommitted all members, and which now times out. */
+    private Command startOvercommittedClusterWithoutDiskSpace() {
         startCluster(LIMITS);
         putValues("key", 220);
         Command put = Command.newBuilder()
@@ -307,6 +307,27 @@ class MemoryPressureTest extends ScriptedFailureTest {
         cluster.runForMillis(30_000);
         assertThatThrownBy(() -> client.await(client.namespace.getRaw().execute(put)))
                 .hasMessageContaining("timeout elapsed");
+        return put;
+    }
+
+    @Test
+    @ExpectedFailure("Deletions wait once no checkpoint fits on the disks and other clients have used their allowance")
+    void deletionFreesAnOvercommittedGroupAfterManyDeletionsOfAbsentKeys() {
+        startOvercommittedClusterWithoutDiskSpace();
+        ScriptedClient otherClient = new ScriptedClient(cluster, "other");
+        otherClient.await(otherClient.namespace.deleteAsync("absent"));
+        otherClient.startCalls(5000, 2, _ -> otherClient.namespace.deleteAsync("absent"));
+        cluster.runForMillis(30_000);
+        ScriptedClient operator = new ScriptedClient(cluster, "operator");
+
+        assertThatCode(() -> operator.await(operator.namespace.deleteAsync(KeyRange.prefix("key"))))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionFreesAnOvercommittedGroupWhoseCheckpointDoesNotFitOnDisk(boolean isTransaction) {
+        Command put = startOvercommittedClusterWithoutDiskSpace();
 
         ScriptedClient operator = new ScriptedClient(cluster, "operator");
         if (isTransaction) {
@@ -627,6 +648,61 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThatThrownBy(() -> listUnderOverwrites(new ScriptedClient(cluster, "reader"), 1, 1000, VALUE.repeat(3)))
                 .hasCauseInstanceOf(CompactedException.class);
         assertThat(cluster.getNowMillis() - startMillis).isBetween(30_000L, 40_000L);
+    }
+
+    /** The keys take about 20% or 80% of the limit of {@code memory_bytes}. */
+    @ParameterizedTest
+    @CsvSource({"50, 20000", "50, 10000", "190, 20000"})
+    void slowListDelaysNoWriteUnlessAMemberIsNearlyFull(int keyCount, int valueBytes) {
+        assertSlowListDelaysNoWrite(keyCount, valueBytes);
+    }
+
+    @Test
+    @ExpectedFailure("On a nearly full node, a slow list or backup delays writes, and large ones can time out")
+    void slowListOfAFullNodeDelaysNoWrite() {
+        assertSlowListDelaysNoWrite(230, VALUE.length());
+    }
+
+    private void assertSlowListDelaysNoWrite(int keyCount, int valueBytes) {
+        startCluster(LIMITS);
+        putValues("key", keyCount);
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+        RangeRequest.Builder range = RangeRequest.newBuilder()
+                .setKey(ByteString.copyFromUtf8("k"))
+                .setRangeEnd(ByteString.copyFromUtf8("l"))
+                .setRevision(client.put("key0", VALUE))
+                .setLimit(1);
+        String value = "x".repeat(valueBytes);
+
+        for (int pageIndex = 0; pageIndex < 25; pageIndex++) {
+            // The list ends as compacted once the writes exceed history_bytes.
+            reader.await(reader.namespace
+                    .getRaw()
+                    .call(Request.newBuilder().setRange(range).build())
+                    .thenAccept(response -> range.setKey(
+                            response.getRange().getKeyValues(0).getKey().concat(ByteString.copyFrom(new byte[1]))))
+                    .exceptionally(failure -> {
+                        assertThat(failure).hasCauseInstanceOf(CompactedException.class);
+                        return null;
+                    }));
+            List<CompletableFuture<Long>> puts =
+                    client.startCalls(10, 50, _ -> client.namespace.putAsync("key0", value));
+            cluster.runForMillis(500);
+
+            assertThat(puts)
+                    .as("puts after page %d", pageIndex)
+                    .allSatisfy(put -> assertThat(put).isCompleted());
+        }
+    }
+
+    @Test
+    void listCompletesUnderLargeOverwritesIfOnlyABackupIsFull() {
+        startClusterWithSmallBackup();
+        client.put("large", VALUE.repeat(3));
+        putValues("key", 230);
+
+        assertThat(listUnderOverwrites(new ScriptedClient(cluster, "reader"), 25, 3000, VALUE.repeat(3)))
+                .isGreaterThan(1);
     }
 
     /** Release 0.2.0 admitted keys up to 75% of the heap. */
