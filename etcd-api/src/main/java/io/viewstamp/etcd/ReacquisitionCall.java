@@ -1,6 +1,5 @@
 package io.viewstamp.etcd;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
@@ -10,6 +9,8 @@ import io.viewstamp.protocol.LockRecipes;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,26 +18,29 @@ import java.util.concurrent.CompletableFuture;
  * and otherwise only reads it. In that case this class also rewrites the key, which invalidates each pending {@link ReleaseCall}.
  */
 final class ReacquisitionCall {
+    /** Their rewrites fit into the limit of comparisons and operations of a transaction. */
+    private static final int MAX_LOCK_COUNT = 32;
+
     private ReacquisitionCall() {}
 
-    static boolean matchesRecipe(Etcd.TxnRequest request) {
-        if (request.getCompareCount() != 1 || !isAbsenceCheck(request.getCompare(0))) {
-            return false;
+    /** Returns the puts of NAME/LEASE that require the absence of their key, or none if {@code request} has another form. */
+    static List<Etcd.PutRequest> listAcquisitions(Etcd.TxnRequest request) {
+        List<Etcd.PutRequest> puts = new ArrayList<>(0);
+        for (Etcd.RequestOp operation : request.getSuccessList()) {
+            Etcd.PutRequest put = operation.getPut();
+            if (LockRecipes.isCandidate(put.getKey(), put.getLease())
+                    && request.getCompareList().stream()
+                            .anyMatch(compare ->
+                                    isAbsenceCheck(compare) && compare.getKey().equals(put.getKey()))) {
+                puts.add(put);
+            }
         }
-        return findLease(request) != 0
-                && request.getFailureCount() < Limits.MAX_TXN_OPERATIONS
-                && request.getFailureList().stream().allMatch(Etcd.RequestOp::hasRange);
-    }
-
-    /** Returns the lease with which {@code request} puts its compared key as NAME/LEASE, or 0. */
-    private static long findLease(Etcd.TxnRequest request) {
-        return request.getSuccessList().stream()
-                .map(Etcd.RequestOp::getPut)
-                .filter(put -> put.getKey().equals(request.getCompare(0).getKey())
-                        && LockRecipes.isCandidate(put.getKey(), put.getLease()))
-                .mapToLong(Etcd.PutRequest::getLease)
-                .findFirst()
-                .orElse(0);
+        return !puts.isEmpty()
+                        && puts.size() <= MAX_LOCK_COUNT
+                        && request.getFailureCount() + puts.size() <= Limits.MAX_TXN_OPERATIONS
+                        && request.getFailureList().stream().allMatch(Etcd.RequestOp::hasRange)
+                ? puts
+                : List.of();
     }
 
     private static boolean isAbsenceCheck(Etcd.Compare compare) {
@@ -51,38 +55,33 @@ final class ReacquisitionCall {
     }
 
     /** The rewrite names its session, because a full node admits only ephemeral keys. */
-    private static TxnRequest.Builder createRewrite(Etcd.TxnRequest request) {
-        ByteString key = request.getCompare(0).getKey();
-        long lease = findLease(request);
+    private static TxnRequest.Builder createRewrite(Etcd.PutRequest put) {
         return TxnRequest.newBuilder()
-                .addCompares(Compare.newBuilder().setKey(key).setSessionId(lease))
+                .addCompares(Compare.newBuilder().setKey(put.getKey()).setSessionId(put.getLease()))
                 .addSuccess(TxnOperation.newBuilder()
                         .setPut(PutRequest.newBuilder()
-                                .setKey(key)
-                                .setSessionId(lease)
+                                .setKey(put.getKey())
+                                .setSessionId(put.getLease())
                                 .setKeepValue(true)
                                 .setReacquiresLock(true)));
     }
 
-    static CompletableFuture<Etcd.TxnResponse> executeTxn(Keyspace keyspace, Etcd.TxnRequest request) {
+    /** Executes {@code request} with a rewrite of each of {@code acquisitions} at the start of its failure branch. */
+    static CompletableFuture<Etcd.TxnResponse> executeTxn(
+            Keyspace keyspace, Etcd.TxnRequest request, List<Etcd.PutRequest> acquisitions, Context call) {
         TxnRequest.Builder txn = NativeRequests.toTxn(request);
-        if (!NativeRequests.fitsRequestLimit(
-                request, 2 * request.getCompare(0).getKey().size())) {
-            // A pending release applies before the separate rewrite or never, so the transaction's result stays valid.
-            Context call = Context.current();
-            return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(createRewrite(request)), call)
-                    .thenCompose(_ ->
-                            keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), call))
-                    .thenApply(result ->
-                            EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision())));
-        }
-        txn.addFailure(0, TxnOperation.newBuilder().setTxn(createRewrite(request)));
-        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn)).thenApply(result -> {
-            Etcd.TxnResponse response =
-                    EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
-            return response.getSucceeded()
-                    ? response
-                    : response.toBuilder().removeResponses(0).build();
-        });
+        acquisitions.forEach(put -> txn.addFailure(0, TxnOperation.newBuilder().setTxn(createRewrite(put))));
+        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), call)
+                .thenApply(result -> {
+                    Etcd.TxnResponse response =
+                            EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
+                    return response.getSucceeded()
+                            ? response
+                            : response.toBuilder()
+                                    .clearResponses()
+                                    .addAllResponses(response.getResponsesList()
+                                            .subList(acquisitions.size(), response.getResponsesCount()))
+                                    .build();
+                });
     }
 }

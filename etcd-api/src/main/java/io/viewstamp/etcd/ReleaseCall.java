@@ -26,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A call that releases a lock. It can arrive after its client has given it up and has locked again under the same key, and
@@ -117,13 +118,47 @@ final class ReleaseCall {
                         .build());
     }
 
-    /** The election of etcd's Go client and the lock of python-etcd3 are released with a transaction. */
     CompletableFuture<Etcd.TxnResponse> executeTxn(Etcd.TxnRequest request) {
         List<ByteString> keys = listDeletedCandidates(request);
+        List<Etcd.PutRequest> acquisitions = ReacquisitionCall.listAcquisitions(request);
+        if (acquisitions.isEmpty()) {
+            return executeWithoutRewrites(request, keys);
+        }
+        // A rewrite contains its key twice.
+        List<ByteString> addedKeys = acquisitions.stream()
+                .flatMap(put -> Stream.of(put.getKey(), put.getKey()))
+                .toList();
+        if (keys.isEmpty() && canEncloseTxn(request, addedKeys)) {
+            return ReacquisitionCall.executeTxn(keyspace, request, acquisitions, callContext);
+        }
+        return executeWithoutRewrites(request, keys)
+                .thenCompose(response -> response.getSucceeded()
+                        ? CompletableFuture.completedFuture(response)
+                        : repeatFailureBranch(request, acquisitions));
+    }
+
+    /**
+     * The first execution has validated {@code request} and has only read. This one adds the rewrites, and has no effect if the
+     * comparisons hold by now, so at most one execution takes effect.
+     */
+    private CompletableFuture<Etcd.TxnResponse> repeatFailureBranch(
+            Etcd.TxnRequest request, List<Etcd.PutRequest> acquisitions) {
+        return ReacquisitionCall.executeTxn(
+                        keyspace, request.toBuilder().clearSuccess().build(), acquisitions, callContext)
+                .thenCompose(response -> {
+                    if (!response.getSucceeded()) {
+                        return CompletableFuture.completedFuture(response);
+                    }
+                    countConflict();
+                    return executeTxn(request);
+                });
+    }
+
+    /** The election of etcd's Go client and the lock of python-etcd3 are released with a transaction, which deletes {@code keys}. */
+    private CompletableFuture<Etcd.TxnResponse> executeWithoutRewrites(Etcd.TxnRequest request, List<ByteString> keys) {
         if (keys.isEmpty()) {
-            return ReacquisitionCall.matchesRecipe(request)
-                    ? ReacquisitionCall.executeTxn(keyspace, request)
-                    : KeyCalls.executeTxn(keyspace, request, keyspace::executeAfterGrantDelay);
+            return KeyCalls.executeTxn(
+                    keyspace, request, command -> keyspace.executeAfterGrantDelay(command, callContext));
         }
         boolean areLeasesShort = keys.stream().allMatch(ReleaseCall::hasShortLease);
         if (!canEncloseTxn(request, keys)) {

@@ -2,6 +2,7 @@ package io.viewstamp.testkit.etcd;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -553,6 +554,126 @@ class EtcdFaultTest {
                 List.of(() -> client.call(EtcdMethods.TXN, acquisition)));
 
         assertThat(keys.get(key)).isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"jobs/12, 0, 0", "jobs/12, 70, 0", "jobs/123456789abc, 0, 0", "jobs/x, 0, 1", "jobs/x, 126, 127"})
+    void extendedAcquisitionOutlastsAPendingRelease(String deletedKey, int putCount, int comparisonCount) {
+        long lease = client.grantLease(600);
+        ByteString key = copyFromUtf8("lock/" + Long.toHexString(lease));
+        Etcd.TxnRequest.Builder txn = createAcquisition(key, lease).toBuilder();
+        txn.addSuccessBuilder().getDeleteRangeBuilder().setKey(copyFromUtf8(deletedKey));
+        for (int index = 0; index < putCount; index++) {
+            txn.addSuccessBuilder().getPutBuilder().setKey(copyFromUtf8("data" + index));
+        }
+        for (int index = 0; index < comparisonCount; index++) {
+            txn.addCompareBuilder(0).setKey(copyFromUtf8("disabled" + index)).setVersion(0);
+        }
+        Etcd.TxnRequest acquisition = txn.build();
+        long revision = client.call(EtcdMethods.TXN, acquisition).getHeader().getRevision();
+
+        acquireDuringUnlock(acquisition, key);
+
+        assertThat(keys.get(key)).isPresent();
+        assertThat(client.call(EtcdMethods.TXN, acquisition).getResponsesList())
+                .map(result -> result.getRange().getKvs(0).getCreateRevision())
+                .containsExactly(revision);
+    }
+
+    @Test
+    void acquisitionOfTwoLocksOutlastsAPendingRelease() {
+        long lease = client.grantLease(600);
+        ByteString key = copyFromUtf8("second/" + Long.toHexString(lease));
+        Etcd.TxnRequest acquisition =
+                createAcquisition(copyFromUtf8("first/" + Long.toHexString(lease)), lease).toBuilder()
+                        .mergeFrom(createAcquisition(key, lease))
+                        .build();
+        client.call(EtcdMethods.TXN, acquisition);
+
+        acquireDuringUnlock(acquisition, key);
+
+        assertThat(keys.get(key)).isPresent();
+        assertThat(client.call(EtcdMethods.TXN, acquisition).getResponsesList())
+                .hasSize(2)
+                .allMatch(Etcd.ResponseOp::hasRange);
+    }
+
+    @Test
+    @ExpectedFailure("a pending etcd release deletes a key that a transaction of an unknown form has only read since")
+    void invertedAcquisitionOutlastsAPendingRelease() {
+        long lease = client.grantLease(600);
+        ByteString key = copyFromUtf8("lock/" + Long.toHexString(lease));
+        Etcd.TxnRequest recipe = createAcquisition(key, lease);
+        Etcd.TxnRequest acquisition = Etcd.TxnRequest.newBuilder()
+                .addCompare(recipe.getCompare(0).toBuilder().setResult(Etcd.Compare.Result.GREATER))
+                .addAllSuccess(recipe.getFailureList())
+                .addAllFailure(recipe.getSuccessList())
+                .build();
+        client.call(EtcdMethods.TXN, acquisition);
+
+        acquireDuringUnlock(acquisition, key);
+
+        assertThat(keys.get(key)).isPresent();
+    }
+
+    @Test
+    @ExpectedFailure("a pending LeaseRevoke deletes a later lock whose key has no known form")
+    void pendingRevocationKeepsALaterLockOfAnyName() {
+        long lease = client.grantLease(600);
+        ByteString key = copyFromUtf8("name-lock");
+
+        runReleaseWithActions(
+                caller -> caller.call(
+                        EtcdMethods.LEASE_REVOKE,
+                        Etcd.LeaseId.newBuilder().setId(lease).build()),
+                List.of(() -> client.call(EtcdMethods.TXN, createAcquisition(key, lease))));
+
+        assertThat(keys.get(key)).isPresent();
+    }
+
+    @Test
+    @ExpectedFailure("an etcd transaction that deletes a lock fails while other leases keep acquiring that key")
+    void transactionDeletesALockThatOtherLeasesKeepAcquiring() {
+        ByteString key = copyFromUtf8("/locks/0");
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        for (int index = 0; index < 100; index++) {
+            txn.addSuccessBuilder().getDeleteRangeBuilder().setKey(copyFromUtf8("/locks/" + index));
+        }
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    keys.delete(key);
+                    client.call(EtcdMethods.TXN, createAcquisition(key, client.grantLease(600)));
+                    return true;
+                });
+                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
+            assertThatCode(() -> distant.call(EtcdMethods.TXN, txn.build())).doesNotThrowAnyException();
+        }
+    }
+
+    private void acquireDuringUnlock(Etcd.TxnRequest acquisition, ByteString key) {
+        Runnable acquire = () -> client.call(EtcdMethods.TXN, acquisition);
+        runReleaseWithActions(
+                caller -> caller.call(
+                        EtcdMethods.UNLOCK,
+                        Etcd.UnlockRequest.newBuilder().setKey(key).build()),
+                List.of(acquire, acquire));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"data1, duplicate key", "data2-with-a-longer-key, too large"})
+    void refusedAcquisitionAtTheRequestLimitHasNoEffect(String lastKey, String expectedMessage) {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        long revision = keys.getInfo().getRevision();
+        Etcd.TxnRequest.Builder txn =
+                padToRequestLimit(createAcquisition(key, lock.getLease()).toBuilder()
+                                .clearFailure()
+                                .build())
+                        .toBuilder();
+        txn.getSuccessBuilder(2).getPutBuilder().setKey(copyFromUtf8(lastKey));
+
+        assertThatThrownBy(() -> client.call(EtcdMethods.TXN, txn.build())).hasMessageContaining(expectedMessage);
+
+        assertThat(keys.getInfo().getRevision()).isEqualTo(revision);
     }
 
     /** Adds puts up to the largest size that 0.2.0 accepts: the limit less 128 reserved bytes and the command's header. */
