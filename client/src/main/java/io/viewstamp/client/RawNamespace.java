@@ -18,6 +18,14 @@ public interface RawNamespace {
     CompletableFuture<CommandResult> execute(Command command);
 
     /**
+     * Executes {@code command} at most once, in call order only with the writes of the same {@code pipelineIndex}. All other methods
+     * use index 0. Each index takes an entry in the namespace's client table, so use few.
+     */
+    default CompletableFuture<CommandResult> execute(Command command, int pipelineIndex) {
+        return execute(command);
+    }
+
+    /**
      * Opens a watch that resumes by revision. The listener's first response has no events and confirms the watch; a
      * later one without events reports progress. Completes when the watch is established.
      */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.client.ScriptedCluster.Exchange;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
@@ -49,6 +50,33 @@ class WriteTest extends ScriptedTest {
             second.get(index).respondWithRevision(10 + index);
             assertThat(getValue(futures.get(index))).isEqualTo(10 + index);
         }
+    }
+
+    @Test
+    void refusedWriteDelaysOnlyItsOwnPipeline() {
+        CompletableFuture<Long> put = namespace.putAsync("key", "value");
+        Exchange refused = a.takeCommand(Command.BodyCase.PUT);
+        refused.reject(Failure.newBuilder().setCode(FailureCode.OVERLOADED).setRetryDelayMillis(1000));
+        Command deletion = Command.newBuilder()
+                .setDeleteRange(DeleteRangeRequest.getDefaultInstance())
+                .build();
+
+        CompletableFuture<CommandResult> ordered = namespace.getRaw().execute(deletion, 0);
+        assertThat(a.takeWrites()).isEmpty();
+
+        for (long requestNumber = 1; requestNumber <= 2; requestNumber++) {
+            CompletableFuture<CommandResult> independent = namespace.getRaw().execute(deletion, 1);
+            Exchange exchange = a.takeCommand(Command.BodyCase.DELETE_RANGE);
+            Write write = exchange.request().getWrite();
+            assertThat(write.getClientId())
+                    .isNotEqualTo(refused.request().getWrite().getClientId());
+            assertThat(write.getRequestNumber()).isEqualTo(requestNumber);
+            exchange.respondWithRevision(5);
+            assertThat(getValue(independent).getRevision()).isEqualTo(5);
+        }
+        assertThat(put).isNotDone();
+        assertThat(ordered).isNotDone();
+        assertThat(a.connectCount).isOne();
     }
 
     @Test

@@ -116,7 +116,8 @@ final class Keyspace {
     }
 
     CompletableFuture<CommandResult> execute(Command.Builder command) {
-        return namespace.getRaw().execute(command.build());
+        Command message = command.build();
+        return namespace.getRaw().execute(message, WriteClass.classifyCommand(message).pipelineIndex);
     }
 
     /**

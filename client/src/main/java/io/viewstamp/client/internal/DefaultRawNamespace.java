@@ -112,6 +112,15 @@ final class DefaultRawNamespace implements RawNamespace {
                 : write(command, Response::getWrite);
     }
 
+    /** Only the original channel is certain to know a pinned group. */
+    @Override
+    public CompletableFuture<CommandResult> execute(Command command, int pipelineIndex) {
+        return pipelineIndex == 0 || pinnedGroupId != 0
+                ? execute(command)
+                : new DefaultRawNamespace(context, channel.getPipelineChannel(pipelineIndex), timeoutNanos, fence, 0)
+                        .execute(command);
+    }
+
     @Override
     public CompletableFuture<Watch> watch(WatchRequest request, StreamListener<WatchResponse> listener) {
         WatchStream stream = new WatchStream(this, request, listener);

@@ -21,7 +21,9 @@ import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.RouteMember;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,6 +51,7 @@ public final class NamespaceChannel {
     private @Nullable Object owner;
 
     private @Nullable Failure overloadFailure;
+    private @Nullable Map<Integer, NamespaceChannel> channelsByPipelineIndex;
 
     /** The member that is known to have all established streams. */
     private @Nullable Member streamMember;
@@ -70,6 +73,18 @@ public final class NamespaceChannel {
 
     public String getName() {
         return name;
+    }
+
+    /** Returns a further channel to this namespace, with the same connections and its own client id. Callable from any thread. */
+    public synchronized NamespaceChannel getPipelineChannel(int pipelineIndex) {
+        if (channelsByPipelineIndex == null) {
+            channelsByPipelineIndex = new HashMap<>();
+        }
+        return channelsByPipelineIndex.computeIfAbsent(pipelineIndex, index -> {
+            NamespaceChannel channel = new NamespaceChannel(core, name);
+            channel.setOwner(this);
+            return channel;
+        });
     }
 
     /** Returns the current group id, or 0. Inside a successful completion it is the group that answered. */
