@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a member tells the set at feature level 2, and how it reacts to a takeover. */
@@ -328,6 +329,61 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
 
         assertThat(sendJoin(OPTIONS).getCommand().getJoinShardSet().getIncarnation())
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s, false", "s, true", "new, false", "new, true"})
+    void joinInAnotherNamespacePrecludesAFirstJoinAfterARefusal(String shardSet, boolean isRefusalLate) {
+        Exchange refused = sendJoin(OPTIONS);
+        var defaultRoute = cluster.route;
+        cluster.route = ScriptedCluster.createRoute(2, 0).toBuilder()
+                .setNamespace("other")
+                .build();
+        Session other = cluster.openSession(worker.getNamespace("other"), 9000);
+        CompletableFuture<ShardMembership> deferred = other.joinShardSetAsync("t", 4, "worker", OPTIONS, this);
+        loop.runDueTasks();
+        if (!isRefusalLate) {
+            refused.reject(FailureCode.INVALID_ARGUMENT);
+        }
+        loop.advanceMillis(2000);
+        List<Exchange> writes = a.takeWrites();
+        acceptJoin(writes.get(writes.size() - 1));
+        assertThat(deferred).isCompleted();
+        if (isRefusalLate) {
+            refused.reject(FailureCode.INVALID_ARGUMENT);
+        }
+        assertThat(joined).isCompletedExceptionally();
+        cluster.route = defaultRoute;
+        // Discards the hedged attempts of the earlier joins.
+        cluster.takeFromAllNodes(Request.BodyCase.WRITE);
+
+        assertThat(session.joinShardSetAsync(shardSet, 4, "worker", OPTIONS, this))
+                .isNotDone();
+        assertNextJoinIsOrderedByTimeOf(refused);
+    }
+
+    @Test
+    void repetitionOfAFirstJoinWhoseSessionHadEndedIsOrderedByItsTime() {
+        Exchange refused = sendJoin(OPTIONS);
+        refused.reject(FailureCode.SESSION_NOT_FOUND);
+        loop.advanceMillis(100);
+        session = cluster.openSession(workerNamespace, 9000);
+
+        assertThat(session.joinShardSetAsync("s", 4, "worker", OPTIONS, this)).isNotDone();
+        assertNextJoinIsOrderedByTimeOf(refused);
+    }
+
+    private void assertNextJoinIsOrderedByTimeOf(Exchange firstJoin) {
+        JoinShardSetRequest request =
+                cluster.takeCommandFromAnyNode(JOIN_SHARD_SET).getCommand().getJoinShardSet();
+        assertThat(request.getStartedElsewhere()).as("started_elsewhere").isTrue();
+        assertThat(request.getStartMicros())
+                .isEqualTo(firstJoin.getCommand().getJoinShardSet().getStartMicros());
+        if (request.getShardSet().equals("s")) {
+            assertThat(request.getIncarnation())
+                    .as("incarnation, which decides below feature level 3")
+                    .isPositive();
+        }
     }
 
     @Test

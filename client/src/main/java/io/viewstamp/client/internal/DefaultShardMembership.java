@@ -354,8 +354,8 @@ final class DefaultShardMembership implements ShardMembership {
                 Command.newBuilder().setJoinShardSet(request).build(),
                 this::onJoinResult,
                 failure -> {
-                    if (incarnation == 0 && session.isOpen() && failure.getCode() != FailureCode.ALREADY_EXISTS) {
-                        removeFirstJoinRecords();
+                    if (incarnation == 0 && failure.getCode() != FailureCode.ALREADY_EXISTS) {
+                        recordFirstJoinFailure();
                     }
                     reportJoinFailure(failure);
                     reject(failure);
@@ -384,6 +384,20 @@ final class DefaultShardMembership implements ShardMembership {
                 getInstanceId(),
                 key -> inherited != null ? inherited : new ProcessStart(context.getRuntime(), setId.namespace()));
         return !processStart.deferJoin(setId.namespace(), context.getNowNanos(), this::sendJoin);
+    }
+
+    private void recordFirstJoinFailure() {
+        if (processStart == null) {
+            return;
+        }
+        if (session.isOpen()) {
+            processStart.recordRefusal(setId.namespace());
+            if (!processStart.isFirstJoinConsumed(setId.namespace())) {
+                removeFirstJoinRecords();
+            }
+        } else {
+            processStart.recordSessionEnd(setId.namespace());
+        }
     }
 
     /** A refused join has had no effect, so its repetition is a first join, unless a later join was sent meanwhile. */

@@ -14,6 +14,9 @@ final class ProcessStart {
     private final Signal settled = new Signal();
     private final Alarm resultAlarm;
     private long timeMicros;
+    private boolean isFirstJoinRefused;
+    private boolean isSharedWithAnotherNamespace;
+    private boolean hasFirstSessionEnded;
 
     ProcessStart(ClientRuntime runtime, String namespace) {
         this.namespace = namespace;
@@ -23,6 +26,7 @@ final class ProcessStart {
 
     /** Returns true if a join in {@code joinNamespace} must wait for the first join's result, and then runs {@code resume}. */
     boolean deferJoin(String joinNamespace, long nowNanos, Runnable resume) {
+        isSharedWithAnotherNamespace |= !joinNamespace.equals(namespace);
         if (settled.hasFired() || joinNamespace.equals(namespace)) {
             return false;
         }
@@ -38,7 +42,29 @@ final class ProcessStart {
         settled.fire(null);
     }
 
+    void recordRefusal(String joinNamespace) {
+        isFirstJoinRefused |= joinNamespace.equals(namespace);
+    }
+
+    /** True if a join in another namespace has followed the refused first join, which therefore must not be repeated. */
+    boolean isFirstJoinConsumed(String joinNamespace) {
+        return isFirstJoinRefused && isSharedWithAnotherNamespace && joinNamespace.equals(namespace);
+    }
+
+    /**
+     * The first join may have been delayed by a partition, so the holder of the instance id can be this process's
+     * predecessor or its successor. Only {@link #timeMicros} distinguishes them.
+     */
+    void recordSessionEnd(String joinNamespace) {
+        hasFirstSessionEnded |= joinNamespace.equals(namespace);
+    }
+
     void addToRequest(JoinShardSetRequest.Builder join, String joinNamespace) {
-        join.setStartMicros(timeMicros).setStartedElsewhere(!joinNamespace.equals(namespace));
+        boolean isElsewhere = !joinNamespace.equals(namespace);
+        if (!isSharedWithAnotherNamespace) {
+            // This join supersedes a refused one.
+            isFirstJoinRefused = false;
+        }
+        join.setStartMicros(timeMicros).setStartedElsewhere(isElsewhere || isFirstJoinRefused || hasFirstSessionEnded);
     }
 }
