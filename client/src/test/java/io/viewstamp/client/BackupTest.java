@@ -11,6 +11,7 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,8 +43,11 @@ class BackupTest {
     private static final KeyValue SMALL = ScriptedTest.createKeyValue("c", 5);
 
     private final List<AdminRequest> adminRequests = new CopyOnWriteArrayList<>();
-    private volatile ClusterStatus status =
-            ClusterStatus.newBuilder().setClusterId(7).build();
+    private volatile ClusterStatus status = ClusterStatus.newBuilder()
+            .setClusterId(7)
+            .setCatalog(NamespaceStatus.getDefaultInstance())
+            .build();
+    private final AtomicBoolean isNextStatusUnjoined = new AtomicBoolean();
     private LoopbackNode node;
     private ViewstampClient client;
     private Path file;
@@ -68,6 +73,11 @@ class BackupTest {
         if (request.hasGetNamespaceInfo()) {
             return Response.newBuilder()
                     .setGetNamespaceInfo(NamespaceInfo.newBuilder().setSuccessorDelayMillis(90_000));
+        }
+        if (request.getAdmin().hasStatus() && isNextStatusUnjoined.getAndSet(false)) {
+            ClusterStatus.Builder unjoined = ClusterStatus.newBuilder().setReportingNode("n6");
+            unjoined.addNodesBuilder().setName("n6").setState("alive").setFeatureLevel(3);
+            return Response.newBuilder().setAdmin(AdminResponse.newBuilder().setStatus(unjoined));
         }
         if (request.getAdmin().hasStatus()) {
             return Response.newBuilder().setAdmin(AdminResponse.newBuilder().setStatus(status));
@@ -148,6 +158,7 @@ class BackupTest {
         ClusterStatus.Builder mixed = ClusterStatus.newBuilder();
         mixed.addNodesBuilder().setName("n1").setState("alive").setFeatureLevel(3);
         mixed.addNodesBuilder().setName("n2").setState(nodeState).setFeatureLevel(featureLevel);
+        mixed.getCatalogBuilder().addMembersBuilder().setNode("n1");
         status = mixed.build();
 
         if (expectsRefusal) {
@@ -159,6 +170,20 @@ class BackupTest {
         }
 
         assertThat(adminRequests).hasSize(expectsRefusal ? 0 : 1);
+    }
+
+    @Test
+    void forcedRecoveryIgnoresTheStatusOfANodeThatHasNotJoined() {
+        isNextStatusUnjoined.set(true);
+
+        forcedRecoveryIsRefusedWhileANodeWouldNotDelayLocks(1, "alive", "orders", true);
+    }
+
+    @Test
+    void restoreIgnoresTheStatusOfANodeThatHasNotJoined() throws InterruptedException {
+        isNextStatusUnjoined.set(true);
+
+        restoreWaitsForLocksIfTheCatalogMayNot(1, 3, true);
     }
 
     @Test

@@ -362,6 +362,28 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
+    void adminTimeoutNamesTheLatestRefusalAfterAConnectionFailure() {
+        readFrom(a);
+        b.kill();
+        c.kill();
+        CompletableFuture<AdminResponse> create = client.getAdmin()
+                .withTimeout(Duration.ofSeconds(2))
+                .callAsync(AdminRequest.newBuilder()
+                        .setCreateNamespace(CreateNamespaceRequest.newBuilder().setNamespace("new"))
+                        .build());
+        a.take(Request.BodyCase.ADMIN)
+                .respond(Response.newBuilder()
+                        .setFailure(Failure.newBuilder()
+                                .setCode(FailureCode.UNAVAILABLE)
+                                .setMessage("too few live nodes")));
+
+        a.kill();
+        loop.advanceMillis(3_000);
+
+        assertThat(getError(create)).hasMessageContaining("too few live nodes");
+    }
+
+    @Test
     void invalidSettingsAreNamed() {
         assertThatThrownBy(() -> ViewstampClient.connect("localhost"))
                 .hasMessageContaining("'localhost' is not HOST:PORT");

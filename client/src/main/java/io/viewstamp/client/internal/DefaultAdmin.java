@@ -219,10 +219,20 @@ final class DefaultAdmin implements Admin {
         }
     }
 
+    /** A node that has not joined would report only itself, and no cluster id. */
     private ClusterStatus getLocalStatus() {
-        return call(AdminRequest.newBuilder()
-                        .setStatus(StatusRequest.newBuilder().setLocalOnly(true)))
-                .getStatus();
+        AdminRequest request = AdminRequest.newBuilder()
+                .setStatus(StatusRequest.newBuilder().setLocalOnly(true))
+                .build();
+        return Blocking.call(() -> {
+            ResponseFuture<ClusterStatus> future = new ResponseFuture<>(
+                    context, response -> response.getAdmin().getStatus());
+            long deadlineNanos = context.getNowNanos() + timeoutNanos;
+            context.runOnLoop(() -> new AdminCall(context.getCore().getAnyNodeCalls(), request, deadlineNanos, future)
+                    .requireJoinedNode()
+                    .start());
+            return future;
+        });
     }
 
     private BackupFile.Summary importKeys(

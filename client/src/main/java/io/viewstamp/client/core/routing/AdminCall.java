@@ -13,6 +13,7 @@ import io.viewstamp.protocol.Response;
  */
 public final class AdminCall extends AnyNodeCall {
     private final AdminRequest.Builder request;
+    private boolean requiresJoinedNode;
 
     public AdminCall(AnyNodeCalls calls, AdminRequest request, long deadlineNanos, Completion completion) {
         super(calls, deadlineNanos, true, completion);
@@ -32,6 +33,12 @@ public final class AdminCall extends AnyNodeCall {
                     .getCreateNamespaceBuilder()
                     .setRequestToken(runtime.getRandom().nextLong(1, Long.MAX_VALUE));
         }
+    }
+
+    /** Makes a status request skip the nodes that know no catalog, and so have yet to learn which nodes exist. */
+    public AdminCall requireJoinedNode() {
+        requiresJoinedNode = true;
+        return this;
     }
 
     @Override
@@ -60,6 +67,12 @@ public final class AdminCall extends AnyNodeCall {
         } else if (response.getAdmin().hasBinding()) {
             request.setBinding(response.getAdmin().getBinding());
             resend(nowNanos);
+        } else if (requiresJoinedNode && !response.getAdmin().getStatus().hasCatalog()) {
+            retry(
+                    "node " + response.getAdmin().getStatus().getReportingNode()
+                            + " has not joined an initialized cluster",
+                    0,
+                    nowNanos);
         } else {
             succeed(response);
         }

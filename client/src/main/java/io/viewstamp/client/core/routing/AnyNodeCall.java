@@ -49,6 +49,7 @@ abstract class AnyNodeCall {
     private boolean outcomeUnknown;
     private boolean finished;
     private @Nullable String lastErrorMessage;
+    private @Nullable String lastRefusalMessage;
 
     AnyNodeCall(AnyNodeCalls calls, long deadlineNanos, boolean connectedFirst, Completion completion) {
         this.calls = calls;
@@ -129,7 +130,12 @@ abstract class AnyNodeCall {
             return;
         }
         if (nowNanos >= deadlineNanos) {
-            fail(Failures.create(FailureCode.UNAVAILABLE, "timeout elapsed: " + describeProblem()));
+            String problem = describeProblem();
+            // The last attempt may have gone to a dead endpoint, which says nothing about the cause.
+            if (lastRefusalMessage != null && !lastRefusalMessage.equals(problem)) {
+                problem = lastRefusalMessage + "; last attempt: " + problem;
+            }
+            fail(Failures.create(FailureCode.UNAVAILABLE, "timeout elapsed: " + problem));
             return;
         }
         if (nowNanos >= nextAttemptNanos) {
@@ -179,6 +185,7 @@ abstract class AnyNodeCall {
         Failure failure = response.getFailure();
         if (isTemporary(failure.getCode())) {
             outcomeUnknown |= changesState() && failure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+            lastRefusalMessage = failure.getMessage();
             long delayNanos = Durations.fromUnsignedMillis(failure.getRetryDelayMillis());
             retry(failure.getMessage(), Math.max(delayNanos, RETRY_DELAY_NANOS.initialDelay()), nowNanos);
         } else {
