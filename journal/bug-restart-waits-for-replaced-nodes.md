@@ -7,7 +7,7 @@ from 0.2.0, whose members confirm nothing.
 **Cause.** The [confirmation after a restart](bug-replaced-majority-serves.md) and `node remove` both needed a majority of all nodes, and dead
 nodes count until they are removed.
 
-**Fixed in part.** `node remove` accepts a quorum of the catalog instead of a majority, for an unreachable node that no group includes. That ends
+**Fixed in part.** [`node remove --without-majority`](bug-replaced-catalog-authorizes-removal.md) accepts a quorum of the catalog instead of a majority, for an unreachable node that no group includes. That ends
 the wait, and `status` names it (`ForcedRecoveryTest.removalOfReplacedNodesEndsTheWaitOfAnIncompleteGroup`).
 
 **Still open.** The wait itself. The restarted nodes cannot tell dead nodes from ones that have force-recovered their groups behind a partition,

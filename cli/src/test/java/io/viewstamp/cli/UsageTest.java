@@ -119,7 +119,13 @@ class UsageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"namespace delete a", "namespace force-recover a", "node remove n1 --lost"})
+    @ValueSource(
+            strings = {
+                "namespace delete a",
+                "namespace force-recover a",
+                "node remove n1 --lost",
+                "node remove n1 --without-majority"
+            })
     void destructiveCommandNeedsConfirmation(String command) {
         String[] arguments = (command + " --timeout 100ms").split(" ", -1);
 

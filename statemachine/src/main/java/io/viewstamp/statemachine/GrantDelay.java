@@ -65,6 +65,10 @@ final class GrantDelay {
         }
     }
 
+    static boolean hasElapsed(NamespaceState state) {
+        return findActivationHold(state) == null && findLockHold(state) == null;
+    }
+
     /** Refuses, during the activation hold, a command that could give a lock a second holder. */
     static void checkElapsed(NamespaceState state) {
         Hold hold = findActivationHold(state);

@@ -108,6 +108,9 @@ final class NamespaceState {
                 .setLongestGrantTtlMillis(
                         lifecycle == NamespaceInfo.Lifecycle.SEALED ? GrantDelay.computeAfterSeal(this) : 0)
                 .setSuccessorDelayMillis(GrantDelay.computeWithoutSeal(this))
+                .setLockDelayElapsed(lifecycle == NamespaceInfo.Lifecycle.SEALED
+                        && hasFeatureLevel(3)
+                        && GrantDelay.hasElapsed(this))
                 .addAllShardSets(shardSets.getNames())
                 .setShardTotals(shardSets.computeTotals())
                 .build();

@@ -1,8 +1,10 @@
 package io.viewstamp.cli.admin;
 
+import io.viewstamp.cli.command.CommandException;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.NodeName;
+import io.viewstamp.protocol.RemoveNodeRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,16 +51,36 @@ public final class NodeCommands {
                 description = "Declare that the node's data is permanently lost, so that groups stop waiting for it.")
         boolean lost;
 
+        @Option(
+                names = "--without-majority",
+                description = "Remove a replaced node although half or more of the nodes do not reply."
+                        + " Can lose writes if they run behind a partition.")
+        boolean withoutMajority;
+
         @Mixin
         Confirmation confirmation = new Confirmation();
 
         @Override
         protected int run(ViewstampClient client) {
+            if (lost && withoutMajority) {
+                throw CommandException.ofUsage("--lost cannot be combined with --without-majority");
+            }
+            if (withoutMajority) {
+                confirmation.require(
+                        getTerminal(),
+                        "If a forced recovery has continued the cluster behind a partition,"
+                                + " the replaced groups will serve stale reads and lose writes.");
+            }
             if (lost) {
                 confirmation.require(
                         getTerminal(), "Node " + name + " must never start again with its current data directory.");
             }
-            getLongTimeoutAdmin(client).removeNode(name, lost);
+            getLongTimeoutAdmin(client)
+                    .call(AdminRequest.newBuilder()
+                            .setRemoveNode(RemoveNodeRequest.newBuilder()
+                                    .setNode(name)
+                                    .setLost(lost)
+                                    .setWithoutMajority(withoutMajority)));
             return reportDone("removed node " + name);
         }
     }

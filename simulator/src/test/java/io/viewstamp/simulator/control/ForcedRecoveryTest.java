@@ -210,7 +210,8 @@ class ForcedRecoveryTest {
         cluster.runForMillis(15_000);
 
         cluster.runExpectingFailure("n1", Requests.remove("n3", false), FailureCode.UNAVAILABLE);
-        List.of("n4", "n5", "n6").forEach(node -> cluster.run("n1", Requests.remove(node, false)));
+        cluster.runExpectingFailure("n1", Requests.removeWithoutMajority("n3"), FailureCode.UNAVAILABLE);
+        List.of("n4", "n5", "n6").forEach(node -> cluster.run("n1", Requests.removeWithoutMajority(node)));
 
         cluster.waitUntil(
                 "the group serves", () -> cluster.getStatus("n1", "default").getServing());
@@ -258,6 +259,62 @@ class ForcedRecoveryTest {
         List.of("_catalog", "default").forEach(name -> cluster.run("n4", Requests.forceRecovery(name)));
 
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
+    }
+
+    @Test
+    void replacedCatalogAuthorizesNoRemovalWithoutTheOperatorsDeclaration() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
+        long groupId = restartReplacedHalfBehindPartition(cluster);
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.remove("n6", false), FailureCode.FAILED_PRECONDITION))
+                .contains("[n4, n5, n6]", "lose writes", "--without-majority");
+
+        assertReplacedGroupRefusesWrites(cluster, groupId);
+    }
+
+    @Test
+    @ExpectedFailure("A replaced group serves behind a partition after node remove --without-majority on its side")
+    void replacedGroupRefusesClientsAfterARemovalWithoutAMajority() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
+        long groupId = restartReplacedHalfBehindPartition(cluster);
+
+        cluster.await(cluster.sendAdmin("n1", Requests.removeWithoutMajority("n6")));
+
+        assertReplacedGroupRefusesWrites(cluster, groupId);
+    }
+
+    @Test
+    @ExpectedFailure("A replaced group serves behind a partition once empty nodes give its side a majority")
+    void replacedGroupRefusesClientsAfterAnEmptyNodeJoinsItsSide() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1);
+        long groupId = restartReplacedHalfBehindPartition(cluster);
+
+        cluster.partition("n1", "n2", "n3", "n8");
+        cluster.addNode("n8", List.of("n1"));
+
+        assertReplacedGroupRefusesWrites(cluster, groupId);
+    }
+
+    private static long restartReplacedHalfBehindPartition(ScriptedCluster cluster) {
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.run("n1", Requests.move("default", "n2", "n3", "n4"));
+        long groupId = cluster.getStatus("n1", "default").getGroupId();
+        cluster.runForMillis(5_000);
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
+        cluster.addNode("n7", List.of("n4"));
+        cluster.runForMillis(10_000);
+        List.of("_catalog", "default").forEach(name -> cluster.run("n4", Requests.forceRecovery(name)));
+        cluster.getNode("n6").kill();
+        assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
+        return groupId;
+    }
+
+    private static void assertReplacedGroupRefusesWrites(ScriptedCluster cluster, long groupId) {
+        cluster.runForMillis(10_000);
+        assertThat(cluster.offer(groupId, List.of("n2", "n3"), Requests.put("key", "lost"))
+                        .hasFailure())
+                .as("the replaced group refuses the write")
+                .isTrue();
     }
 
     /** All groups are on n1, n2 and n3, and all nodes are down. */
@@ -361,6 +418,62 @@ class ForcedRecoveryTest {
         IntStream.range(0, 12)
                 .forEach(index ->
                         assertThat(cluster.getValues(newGroupId, "key" + index)).hasSize(1));
+    }
+
+    @Test
+    void recoveryWaitsForTheBestSurvivorWhileItsDiskIsStalled() {
+        ScriptedCluster cluster = startWithStalledBestSurvivor();
+
+        assertThat(cluster.runExpectingFailure("n6", Requests.forceRecovery("orders"), FailureCode.UNAVAILABLE))
+                .contains("n5", "stalled");
+
+        cluster.runForMillis(90_000);
+        long groupId =
+                cluster.run("n6", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("new");
+    }
+
+    @Test
+    void deletionWaitsForTheBestSurvivorWhileItsDiskIsStalled() {
+        assertThat(startWithStalledBestSurvivor()
+                        .runExpectingFailure("n6", Requests.delete("orders"), FailureCode.UNAVAILABLE))
+                .contains("n5", "stalled");
+    }
+
+    @Test
+    void statusOffersTheRecoveryOfALostGroupOnceItsStalledSurvivorHasStopped() {
+        ScriptedCluster cluster = startWithStalledBestSurvivor();
+        assertThat(cluster.getStatus("n4", "orders").getRemedy()).isEmpty();
+
+        cluster.getNode("n5").kill();
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.getStatus("n4", "orders").getRemedy()).contains("force-recover");
+        cluster.run("n6", Requests.forceRecovery("orders"));
+    }
+
+    /** Three members have lost their state, n4 lacks the latest write, and n5 has it. */
+    private static ScriptedCluster startWithStalledBestSurvivor() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(7, 1);
+        cluster.run("n1", Requests.move("_catalog", "n5", "n6", "n7"));
+        // Only a node that shares a group with n5 learns of its stall, and stops surveying it.
+        cluster.run("n1", Requests.transferPrimary("_catalog", "n6"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3", "n4", "n5"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "old");
+        cluster.runForMillis(1_000);
+        cluster.getNode("n4").kill();
+        cluster.put(groupId, "key", "new");
+        cluster.runForMillis(1_000);
+        cluster.getNode("n5").stallDisk(90_000);
+        // Only a pending sync makes the stall visible.
+        var _ = cluster.send("n1", Requests.put("other", "value").setGroupId(groupId));
+        cluster.runForMillis(50);
+        List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.getNode("n4").start();
+        cluster.runForMillis(10_000);
+        return cluster;
     }
 
     @Test

@@ -12,8 +12,10 @@ import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.server.api.NodeOptions;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lock has one holder across the replacement of its namespace. */
@@ -164,6 +167,91 @@ class LockReplacementTest {
     }
 
     @Test
+    void secondRestoreDelaysLocksAfterAForcedRecoveryOfTheCatalog() {
+        cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        long backupRevision = cluster.put(restoreEmptyBackup(), "key", "value");
+        cluster.run("n1", Requests.move("orders", "n4", "n5", "n6"));
+        cluster.runForMillis(2_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        cluster.run("n1", Requests.forceRecovery("_catalog"));
+
+        assertLocksWait(deleteAndRestore(backupRevision));
+    }
+
+    @Test
+    void secondRestoreDelaysLocksIfOnlyTheGrantDelayOfTheFirstHasElapsed() {
+        long groupId = restoreEmptyBackup();
+        cluster.runForMillis(Limits.MAX_CANDIDATE_TTL_MILLIS + 10_000);
+
+        assertLocksWait(deleteAndRestore(cluster.put(groupId, "key", "value")));
+    }
+
+    @Test
+    void secondRestoreGrantsLocksAtOnceIfTheLockDelayOfTheFirstHasElapsed() {
+        long groupId = restoreEmptyBackup();
+        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS + 10_000);
+        ttlMillis = Limits.MAX_LOCK_TTL_MILLIS;
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+
+        assertThat(tryLock(deleteAndRestore(cluster.put(groupId, "key", "value")), "truck/%x"))
+                .as("a lock right after the second restore")
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1, false", "n1, true", "n2, false", "n2, true"})
+    void forcedRecoveryAtFeatureLevelOneRespectsARenewalByABrieflyReturningMember(
+            String returningNode, boolean isPaused) {
+        cluster = ScriptedCluster.startInitialized(7, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL));
+        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
+        for (String node : List.of("n1", "n2", "n3", "n4", "n5", "n6")) {
+            cluster.getNode(node).setFeatureLevel(FeatureLevel.CURRENT);
+            cluster.getNode(node).kill();
+            cluster.getNode(node).start();
+            cluster.runForMillis(3_000);
+        }
+        long oldGroupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))
+                .getRoute()
+                .getGroupId();
+        ttlMillis = Limits.MAX_CANDIDATE_TTL_MILLIS;
+        Request.Builder renewal = Request.newBuilder()
+                .setRenewSessions(RenewSessionsRequest.newBuilder()
+                        .addSessions(SessionRef.newBuilder().setSessionId(nextLeaseId)));
+        long expiryMillis = cluster.getNowMillis() + ttlMillis;
+        assertThat(tryLock(oldGroupId, "truck/%x")).isTrue();
+        cluster.runForMillis(1_000);
+        cluster.getNode("n3").kill();
+        if (isPaused) {
+            cluster.getNode(returningNode).pause(50_000);
+        } else {
+            cluster.partition(returningNode);
+        }
+        cluster.runForMillis(15_000);
+        CompletableFuture<Response> recovery =
+                cluster.sendAdmin("n4", Requests.forceRecovery("orders").setTimeoutMillis(100_000));
+        cluster.runForMillis(35_000);
+
+        cluster.partition();
+        cluster.runForMillis(5_000);
+        if (cluster.offer(oldGroupId, List.of("n1", "n2"), renewal).hasRenewSessions()) {
+            expiryMillis = cluster.getNowMillis() + ttlMillis;
+        }
+        cluster.getNode(returningNode).kill();
+
+        // A view change during the wait aborts the recovery.
+        if (cluster.await(recovery).hasFailure()) {
+            recovery = cluster.sendAdmin("n4", Requests.forceRecovery("orders").setTimeoutMillis(100_000));
+        }
+        long groupId = ScriptedCluster.requireSuccess(cluster.await(recovery))
+                .getAdmin()
+                .getRoute()
+                .getGroupId();
+        cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
+        assertThat(cluster.getNowMillis()).as("the time of the second lock").isGreaterThan(expiryMillis);
+    }
+
+    @Test
     void lockDelayOutlastsARestartAndADeletion() {
         long groupId = restoreEmptyBackup(TTL_MILLIS);
         cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS + 10_000);
@@ -289,6 +377,32 @@ class LockReplacementTest {
                 .isFalse();
         cluster.runForMillis(60_000);
         assertThat(tryLock(groupId, "truck/%x")).isTrue();
+    }
+
+    private void assertLocksWait(long groupId) {
+        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS - 5_000);
+        assertThat(tryLock(groupId, "truck/%x"))
+                .as("a second holder within the TTL")
+                .isFalse();
+        cluster.runForMillis(10_000);
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+    }
+
+    private long deleteAndRestore(long backupRevision) {
+        measureDeletionMillis();
+        long groupId =
+                cluster.run("n1", Requests.startRestore("orders")).getRoute().getGroupId();
+        cluster.run(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setFinishRestore(FinishRestoreRequest.newBuilder()
+                                .setNamespace("orders")
+                                .setGroupId(groupId)
+                                .setBackupRevision(backupRevision)
+                                .setSource(BackupSource.newBuilder()
+                                        .setClusterId(ScriptedCluster.CLUSTER_ID)
+                                        .setNamespace("orders"))));
+        return groupId;
     }
 
     private long measureDeletionMillis() {

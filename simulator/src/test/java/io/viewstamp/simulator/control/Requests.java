@@ -67,6 +67,11 @@ public final class Requests {
                 .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node).setLost(lost));
     }
 
+    static AdminRequest.Builder removeWithoutMajority(String node) {
+        return AdminRequest.newBuilder()
+                .setRemoveNode(RemoveNodeRequest.newBuilder().setNode(node).setWithoutMajority(true));
+    }
+
     static AdminRequest.Builder forceRecovery(String namespace) {
         return AdminRequest.newBuilder()
                 .setForceRecovery(NamespaceName.newBuilder().setNamespace(namespace));

@@ -135,9 +135,10 @@ final class NodeCommands {
 
     /**
      * Like {@link #surveyNode}. Replaced nodes can be half of all, so for one that no group includes and no node reaches, a
-     * quorum of the catalog also shows that this node is not cut off.
+     * quorum of the catalog suffices if {@code withoutMajority} is true. A replaced catalog can have a quorum too, and the
+     * removal would confirm its groups, so only the operator can rule out a partition.
      */
-    CompletableFuture<ClusterSurvey> surveyForRemoval(String node) {
+    CompletableFuture<ClusterSurvey> surveyForRemoval(String node, boolean withoutMajority) {
         return GossipExchange.pullState(
                         context, GossipExchange.createEmptySurvey().setSubjectNode(node))
                 .thenCompose(survey -> {
@@ -153,9 +154,24 @@ final class NodeCommands {
                                             context.getNodeNames(), "removing a node", FailureCode.UNAVAILABLE);
                                 }
                                 survey.requireUnreachable(node);
+                                if (!withoutMajority) {
+                                    throw createNoMajorityFailure(node, survey);
+                                }
                                 return survey;
                             });
                 });
+    }
+
+    private ControlException createNoMajorityFailure(String node, ClusterSurvey survey) {
+        List<String> absentNodes = context.getNodeNames().stream()
+                .filter(name -> !survey.hasReplied(name))
+                .toList();
+        return new ControlException(
+                FailureCode.FAILED_PRECONDITION,
+                "removing a node needs replies from a majority of the nodes, but " + absentNodes
+                        + " did not reply; if a forced recovery has continued the cluster behind a partition, this removal lets"
+                        + " replaced groups serve stale reads and lose writes; only if that is ruled out, run: viewstamp node remove "
+                        + node + " --without-majority");
     }
 
     CompletableFuture<Empty> resume(String node, RequestBinding binding) {
@@ -163,11 +179,11 @@ final class NodeCommands {
     }
 
     /** Removes a drained or failed node; its groups replace it at once. */
-    CompletableFuture<Empty> remove(String node, RequestBinding binding, long deadlineNanos) {
+    CompletableFuture<Empty> remove(String node, boolean withoutMajority, RequestBinding binding, long deadlineNanos) {
         return context.scheduler()
                 .retry(
                         context.scheduler().limitDeadline(deadlineNanos, DETECTION_TIMEOUT_MILLIS),
-                        () -> checkRemovable(node))
+                        () -> checkRemovable(node, withoutMajority))
                 .thenCompose(survey -> {
                     if (survey.hasMajority(context.getNodeNames())) {
                         return setIntent(node, NodeIntent.REMOVED, binding);
@@ -177,9 +193,9 @@ final class NodeCommands {
                 });
     }
 
-    private CompletableFuture<ClusterSurvey> checkRemovable(String node) {
+    private CompletableFuture<ClusterSurvey> checkRemovable(String node, boolean withoutMajority) {
         return Futures.ignoreFailure(context.rpc().probeNode(node))
-                .thenCombine(surveyForRemoval(node), (reply, survey) -> {
+                .thenCombine(surveyForRemoval(node, withoutMajority), (reply, survey) -> {
                     int groupCount = context.getGroupsOf(node).size();
                     if (groupCount > 0) {
                         if (reply.isPresent()) {
@@ -250,7 +266,7 @@ final class NodeCommands {
                         "node " + node + " is alive, so it cannot be declared lost; run: viewstamp node drain " + node);
             }
             survey.requireMajority(nodes, "declaring a node lost");
-            survey.requireUnreachable(node);
+            survey.requireStopped(node);
             for (GroupDescriptor group : groups) {
                 if (survey.getLatestEpoch(group.groupId()) > group.epoch()) {
                     throw new ControlException(

@@ -264,10 +264,13 @@ public final class RequestHandler {
     private CompletableFuture<AdminResponse> removeNode(AdminRequest request, long deadlineNanos) {
         String node = request.getRemoveNode().getNode();
         if (!request.getRemoveNode().getLost()) {
+            boolean withoutMajority = request.getRemoveNode().getWithoutMajority();
             return nodeCommands
-                    .surveyForRemoval(node)
+                    .surveyForRemoval(node, withoutMajority)
                     .thenCompose(_ -> runBoundToNode(
-                            request, node, binding -> nodeCommands.remove(node, binding, deadlineNanos)));
+                            request,
+                            node,
+                            binding -> nodeCommands.remove(node, withoutMajority, binding, deadlineNanos)));
         }
         // The declaration requires its majority by itself.
         return GossipExchange.pullState(context, GossipExchange.createEmptySurvey())

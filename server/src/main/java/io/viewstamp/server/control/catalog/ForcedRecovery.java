@@ -127,10 +127,7 @@ final class ForcedRecovery {
                                     requestToken,
                                     quotaBytes == 0 ? Limits.DEFAULT_QUOTA_BYTES : quotaBytes)
                             .thenCompose(started -> lifecycle.abortOnFailure(
-                                    started,
-                                    lifecycle
-                                            .awaitLevelOrLocks(started, grantDelayMillis, 0)
-                                            .thenCompose(_ -> copySurvivor(oldGroup, survivor, started))))
+                                    started, copySurvivor(oldGroup, survivor, started, grantDelayMillis)))
                             .thenCompose(filled -> {
                                 LOG.warn(
                                         "Replacing group {} of namespace {} by force, from {} at revision {}; later writes are lost",
@@ -152,14 +149,15 @@ final class ForcedRecovery {
     private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
         return ClusterSurvey.collect(context, List.of(group.groupId())).thenCompose(survey -> {
             checkNoPrimary(group, survey);
-            return checkAbsentMembers(group, survey)
+            return checkAbsentMembers(context, group, survey)
                     .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
                     .thenApply(rankedNodes -> selectSurvivor(context, group, survey, rankedNodes));
         });
     }
 
-    /** Fails if another node reaches a member that did not reply to this one, because its log may be the best. */
-    private CompletableFuture<List<ClusterSurvey>> checkAbsentMembers(GroupDescriptor group, ClusterSurvey survey) {
+    /** Fails if any node knows that a member without a reply in {@code survey} runs, because its log may be the best. */
+    static CompletableFuture<List<ClusterSurvey>> checkAbsentMembers(
+            ControlContext context, GroupDescriptor group, ClusterSurvey survey) {
         List<String> observers = List.copyOf(survey.getReplies().keySet());
         return Futures.runAll(
                 group.members().stream()
@@ -170,7 +168,7 @@ final class ForcedRecovery {
                                 observers,
                                 GossipExchange.createEmptySurvey().setSubjectNode(member))
                         .thenApply(verdicts -> {
-                            verdicts.requireUnreachable(member);
+                            verdicts.requireStopped(member);
                             return verdicts;
                         }));
     }
@@ -214,7 +212,7 @@ final class ForcedRecovery {
 
     /** Copies the keys, fences the old group, and checks that it has not advanced meanwhile. */
     private CompletableFuture<Empty> copySurvivor(
-            GroupDescriptor oldGroup, Optional<Survivor> survivor, Entry started) {
+            GroupDescriptor oldGroup, Optional<Survivor> survivor, Entry started, long grantDelayMillis) {
         PendingGroup pending = started.record().getPending();
         GroupClient target = new GroupClient(context, pending.getGroupId(), pending.getMembersList());
         ExportKeys.Builder export =
@@ -222,6 +220,8 @@ final class ForcedRecovery {
         return survivor.map(source -> copyKeys(source.node(), export, target))
                 .orElseGet(Futures::completeEmpty)
                 .thenCompose(_ -> fenceGroup(oldGroup, survivor, pending.getGroupId()))
+                // Until the fence, a returning primary can renew locks without any change of its log.
+                .thenCompose(_ -> lifecycle.awaitLevelOrLocks(started, grantDelayMillis, 0))
                 .thenCompose(_ -> findSurvivor(oldGroup))
                 .thenApply(latest -> {
                     if (!latest.map(Survivor::clearSize).equals(survivor.map(Survivor::clearSize))) {

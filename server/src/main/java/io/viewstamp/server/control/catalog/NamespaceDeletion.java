@@ -130,13 +130,14 @@ final class NamespaceDeletion {
             GroupDescriptor group, Function<ClusterSurvey, ControlException> failureFactory) {
         return GossipExchange.pullFromMajority(
                         context, Survey.newBuilder().addGroupIds(group.groupId()), "deleting a group without a primary")
-                .thenApply(survey -> {
+                .thenCompose(survey -> {
                     if (!new GroupHealth(context, context.requireGroup(group.groupId()), survey).isLost()) {
                         throw failureFactory.apply(survey);
                     }
                     // Only a survivor knows how long the locks last.
                     ForcedRecovery.checkSurvivorsKnown(context, context.requireGroup(group.groupId()), survey);
-                    return survey;
+                    return ForcedRecovery.checkAbsentMembers(context, context.requireGroup(group.groupId()), survey)
+                            .thenApply(_ -> survey);
                 });
     }
 
@@ -225,7 +226,9 @@ final class NamespaceDeletion {
                 .thenApply(info -> Seal.newBuilder()
                         .setRevision(info.getRevision())
                         .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(info.getLongestGrantTtlMillis()))
-                        .setLockDelayPending(lockDelayMillis > 0 && info.getSuccessorDelayMillis() >= lockDelayMillis)
+                        .setLockDelayPending(lockDelayMillis > 0
+                                && info.getSuccessorDelayMillis() >= lockDelayMillis
+                                && !info.getLockDelayElapsed())
                         .build());
     }
 

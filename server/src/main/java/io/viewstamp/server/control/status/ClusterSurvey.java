@@ -132,8 +132,9 @@ public final class ClusterSurvey {
                 }
             }
             String subject = request.getSubjectNode();
-            return reply.setSubjectReachable(context.directory().findMember(subject) != null
-                            && context.directory().isReachable(subject))
+            boolean isKnown = context.directory().findMember(subject) != null;
+            return reply.setSubjectReachable(isKnown && context.directory().isReachable(subject))
+                    .setSubjectRunning(isKnown && context.directory().isRunning(subject))
                     .build();
         });
     }
@@ -206,6 +207,18 @@ public final class ClusterSurvey {
                         FailureCode.UNAVAILABLE, "node " + observer + " still considers " + subject + " alive");
             }
         });
+    }
+
+    /** Like {@link #requireUnreachable}, but also fails while {@code subject} runs with a stall, because it still has its state. */
+    public void requireStopped(String subject) {
+        if (repliesByNode.values().stream()
+                .anyMatch(reply -> reply.getSubjectRunning() && !reply.getSubjectReachable())) {
+            throw new ControlException(
+                    FailureCode.UNAVAILABLE,
+                    "node " + subject
+                            + " still runs, with a stalled disk or event loop; repair it, or stop it to continue without its state");
+        }
+        requireUnreachable(subject);
     }
 
     /** Returns the nodes from which a rebuilt catalog has yet to hear. */

@@ -109,7 +109,7 @@ public final class GroupHealth {
                 if (primary.getUnconfirmed()) {
                     status.setWaitingFor(
                             "a majority of all nodes: its members have restarted, and must learn whether a forced recovery has replaced it;"
-                                    + " start the absent nodes, or remove those that are gone");
+                                    + " start the absent nodes or heal the network; remove nodes only if none runs behind a partition");
                 } else if (!context.directory()
                         .getSuccessorIds(descriptor.groupId())
                         .isEmpty()) {
@@ -195,7 +195,7 @@ public final class GroupHealth {
                 .toList();
         String absentNames = String.join(", ", absent);
         List<String> unresponsive = absent.stream().filter(this::isUnresponsive).toList();
-        if (isLost()) {
+        if (isLost() && unresponsive.isEmpty()) {
             status.setWaitingFor("an operator: " + String.join(", ", lost) + " have lost their state, and only "
                             + toleratedCount + " of " + members.size() + " members may")
                     .setRemedy(forceCommand);
