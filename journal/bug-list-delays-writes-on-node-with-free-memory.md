@@ -18,3 +18,5 @@ Ending the protection once a write has waited for a second or two was not tried:
 checks that every member counts. `slowListOfAFullNodeDelaysNoWrite` is an expected failure.
 
 **Cost.** Below 90%, a list or backup fails as compacted if more than `history_bytes` is written meanwhile. Just below, that is about 5% of the heap.
+Another independent tester (a model) measured it: under 20 MB/s of overwrites, 12 of 12 backups failed at 70% and 86%, and none of 9 before the fix. Failed writes of all
+clients were judged worse than a backup that reports its failure. `listCompletesUnderLargeOverwritesIfNoMemberIsNearlyFull` is expected to fail.

@@ -45,6 +45,7 @@ final class TestGroup implements ServiceContext {
     long groupId;
     int supportedFeatureLevel = FeatureLevel.CURRENT;
     boolean isCallerNode = true;
+    long lastWriteCostBytes;
     long freeBytes = Long.MAX_VALUE;
     long reserveBytes;
 
@@ -112,6 +113,12 @@ final class TestGroup implements ServiceContext {
     @Override
     public String findMemberShortage(long addedBytes, boolean mayUseReserve) {
         return addedBytes - (mayUseReserve ? reserveBytes : 0) <= freeBytes ? null : "n2 lacks memory_bytes";
+    }
+
+    @Override
+    public boolean tryChargeWrite(long costBytes, boolean isEssential) {
+        lastWriteCostBytes = costBytes;
+        return true;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.viewstamp.simulator.failures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
@@ -308,6 +309,18 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThatThrownBy(() -> client.await(client.namespace.getRaw().execute(put)))
                 .hasMessageContaining("timeout elapsed");
         return put;
+    }
+
+    @Test
+    @ExpectedFailure("A backup beyond its disk limit also refuses the entries that a view change needs")
+    void overcommittedGroupServesReadsAfterItsPrimaryFails() {
+        assumeTrue(seed == 1, "whether the view change needs refused entries depends on the seed");
+        startOvercommittedClusterWithoutDiskSpace();
+
+        cluster.getNode(primary).kill();
+        cluster.runForMillis(30_000);
+
+        assertThatCode(() -> client.await(client.namespace.getAsync("absent"))).doesNotThrowAnyException();
     }
 
     @Test
@@ -693,6 +706,18 @@ class MemoryPressureTest extends ScriptedFailureTest {
                     .as("puts after page %d", pageIndex)
                     .allSatisfy(put -> assertThat(put).isCompleted());
         }
+    }
+
+    @Test
+    @ExpectedFailure("While no member is 90% full, a list ends as compacted once the writes exceed history_bytes")
+    void listCompletesUnderLargeOverwritesIfNoMemberIsNearlyFull() {
+        startCluster(LIMITS);
+        client.put("large", VALUE.repeat(3));
+        putValues("key", 190);
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+
+        assertThatCode(() -> listUnderOverwrites(reader, 25, 3000, VALUE.repeat(3)))
+                .doesNotThrowAnyException();
     }
 
     @Test
