@@ -94,6 +94,52 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
                 List.of(joinShardSet(successor, OTHER_NAMESPACE), joinShardSet(successor, ScriptedClient.NAMESPACE)));
     }
 
+    @Test
+    @ExpectedFailure("After refused concurrent first joins, two processes can replace each other")
+    void oneProcessWinsAfterRefusedConcurrentJoins() {
+        startCluster();
+        cluster.run(primary, Requests.create(OTHER_NAMESPACE));
+        List<String> namespaces = List.of(ScriptedClient.NAMESPACE, OTHER_NAMESPACE);
+        ScriptedClient creator = new ScriptedClient(cluster, "creator");
+        namespaces.forEach(namespace -> joinShardSet(creator, namespace));
+        List<Session> sessions = namespaces.stream()
+                .map(namespace -> openSession(client, namespace))
+                .toList();
+        List<CompletableFuture<ShardMembership>> refused = sessions.stream()
+                .map(session -> startJoin(client, session, "routes", 8))
+                .toList();
+        cluster.waitUntil(
+                "both joins are refused", () -> refused.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+        ScriptedClient other = new ScriptedClient(cluster, "other");
+        namespaces.forEach(namespace -> joinShardSet(other, namespace));
+
+        ShardMembership first = joinShardSet(client, OTHER_NAMESPACE);
+        ShardMembership second = joinShardSet(client, ScriptedClient.NAMESPACE);
+        cluster.runForMillis(2000);
+
+        assertThat(second.isReplaced()).as("replaced in the second set").isEqualTo(first.isReplaced());
+    }
+
+    @Test
+    @ExpectedFailure("After a first join with an ended session, two processes can replace each other")
+    void oneProcessWinsAfterAFirstJoinWithAnEndedSession() {
+        startCluster();
+        ScriptedClient other = new ScriptedClient(cluster, "other");
+        Session revoked = openSession(client, ScriptedClient.NAMESPACE);
+        other.await(other.namespace.revokeSessionAsync(revoked.getId()));
+        cluster.waitUntil("the join has failed", startJoin(client, revoked)::isCompletedExceptionally);
+        Session otherSession = openSession(other, ScriptedClient.NAMESPACE);
+        other.await(startJoin(other, otherSession));
+        other.await(startJoin(other, otherSession, "invoices", 4));
+        Session session = openSession(client, ScriptedClient.NAMESPACE);
+
+        ShardMembership first = client.await(startJoin(client, session, "invoices", 4));
+        ShardMembership second = client.await(startJoin(client, session));
+        cluster.runForMillis(2000);
+
+        assertThat(second.isReplaced()).as("replaced in the second set").isEqualTo(first.isReplaced());
+    }
+
     private ScriptedClient startSuccessorWithClockBehind() {
         startCluster();
         cluster.run(primary, Requests.create(OTHER_NAMESPACE));
@@ -119,7 +165,12 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     private CompletableFuture<ShardMembership> startJoin(ScriptedClient process, Session session) {
+        return startJoin(process, session, "routes", 4);
+    }
+
+    private CompletableFuture<ShardMembership> startJoin(
+            ScriptedClient process, Session session, String shardSet, int shardCount) {
         return session.joinShardSetAsync(
-                "routes", 4, process.host, ShardOptions.defaults().withInstanceId("pod"), this);
+                shardSet, shardCount, process.host, ShardOptions.defaults().withInstanceId("pod"), this);
     }
 }
