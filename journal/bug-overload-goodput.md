@@ -15,5 +15,6 @@
 | 0.2.0 | 83% | 39% | 0 | 4 |
 
 All four failed some check. The runs of one version differ more than the versions do, so only an idle machine can decide.
+There, 3ea24ef2 passed its one run of that seed. Shortly before, a run of f1b1e08b beside builds had failed, because its load was only 2.83 times its goodput.
 
 **Test.** `OverloadTest` in simulated time, and the scenario.
