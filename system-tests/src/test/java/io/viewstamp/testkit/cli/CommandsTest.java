@@ -142,29 +142,36 @@ class CommandsTest {
 
     @Test
     void statusHasTheDocumentedFields() {
-        // A node that replies late is reported as suspect or unreachable for a moment.
-        Polling.waitUntilAsserted(
-                CommandRunner.TIMEOUT,
-                () -> assertDocumentedFields(
-                        cli.run("status --json --namespace default").getJson()));
+        // A node that replies late is reported as suspect or without its replica for a moment. Only that repeats the
+        // command.
+        AtomicReference<JsonNode> status = new AtomicReference<>();
+        Polling.waitUntil(() -> "no late node in " + status.get(), CommandRunner.TIMEOUT, () -> {
+            status.set(cli.run("status --json --namespace default").getJson());
+            assertConstantFields(status.get());
+            return status.get().at("/nodes/0/state").asText().equals("alive")
+                    && status.get()
+                            .at("/namespaces/0/members/0/status")
+                            .asText()
+                            .equals("normal")
+                    && !status.get().at("/namespaces/0/primary").asText("").isEmpty();
+        });
+
+        JsonNode namespace = status.get().at("/namespaces/0");
+        assertThat(namespace.get("members").findValuesAsText("node"))
+                .contains(namespace.get("primary").asText());
+        assertThat(namespace.at("/members/0/commit_number").asLong()).isPositive();
     }
 
-    private static void assertDocumentedFields(JsonNode status) {
-
+    private static void assertConstantFields(JsonNode status) {
         assertThat(status.get("nodes")).hasSize(5);
         assertThat(status.at("/nodes/0/name").asText()).isEqualTo("n1");
         assertThat(status.at("/nodes/0/address").asText())
                 .isEqualTo(cluster.getNode("n1").getAddress());
         assertThat(status.at("/nodes/0/zone").asText()).isEqualTo("z1");
-        assertThat(status.at("/nodes/0/state").asText()).isEqualTo("alive");
         JsonNode namespace = status.at("/namespaces/0");
         assertThat(namespace.get("name").asText()).isEqualTo("default");
         assertThat(namespace.get("group_id").isTextual()).isTrue();
-        assertThat(namespace.get("members").findValuesAsText("node"))
-                .hasSize(3)
-                .contains(namespace.get("primary").asText());
-        assertThat(namespace.at("/members/0/status").asText()).isEqualTo("normal");
-        assertThat(namespace.at("/members/0/commit_number").asLong()).isPositive();
+        assertThat(namespace.get("members").findValuesAsText("node")).hasSize(3);
     }
 
     @Test
