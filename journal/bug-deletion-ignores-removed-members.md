@@ -12,4 +12,7 @@ deletion timed out and named no remedy, also after `node remove --lost`.
 **Rejected.** Counting every removed member as lost: `node remove` also accepts a node that is merely cut off, so the group could still serve
 beside its successor.
 
+**Refuted lead:** too few nodes remain for that forced recovery. Both commands then fail definitely and take no later effect, and they succeed once a node is added
+(`NamespaceDeletionTest.deletionWithoutNodesForItsForcedRecoveryChangesNothingUntilANodeIsAdded`).
+
 **Test.** `NamespaceDeletionTest.namespaceWithoutMembersIsDeletedAfterAForcedRecovery`.

@@ -10,6 +10,6 @@ before it tested for [unresponsive members](bug-status-offers-recovery-for-slow-
 group, for which the survivor knows the TTLs, and `node remove --lost`. `status` offers the remedy once that node has stopped.
 
 **Tests.** `ForcedRecoveryTest.recoveryWaitsForTheBestSurvivorWhileItsDiskIsStalled`, `deletionWaitsForTheBestSurvivorWhileItsDiskIsStalled` and
-`statusOffersTheRecoveryOfALostGroupOnceItsStalledSurvivorHasStopped`. The refusal of `node remove --lost` has none of its own.
+`statusOffersTheRecoveryOfALostGroupOnceItsStalledSurvivorHasStopped`. `memberWithAStalledDiskCannotBeDeclaredLost` covers `node remove --lost`, and fails without its check.
 
 **Cost.** The operator must repair or stop the stalled node first. `SurveyReply` has one more field.

@@ -6,7 +6,7 @@
 
 **Fix.** `Admin.forceRecovery`, and so the command, refuses while a node of level 1 is neither upgraded nor removed. A dead one counts, since
 it can return during the retries. For other clients, a node refuses to forward the request to such a primary. The catalog itself can still be
-recovered. If the client, the node that it asks and the primary are all of earlier releases, no code of this version takes part, and nothing changes.
+recovered. [A later fix](bug-outdated-client-skips-lock-wait.md) covers a client and a forwarding node of earlier releases.
 
 **Rejected.** A wait in the client, as before a restore. The client knows neither the longest TTL nor whether the group served during the wait.
 

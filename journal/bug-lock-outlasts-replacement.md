@@ -39,6 +39,8 @@ without a value now counts as a lock (`LifecycleTest.lockFromBeforeFeatureLevelT
 | A lock that the survivor has missed, with a TTL above 60 s and above that of all earlier locks, or above 5 minutes | A forced recovery without that lock. With three nodes, every disk that knew of it is lost. |
 | A recipe of plain puts and a listing, with its own key names and a TTL above 5 minutes | Data that expires. No supported client has such a recipe. |
 
+The third case includes a conditional put under 0.2.0: its checkpoint has the same bytes as after a plain put. The limit of 24 hours was [lifted later](bug-lock-above-one-day.md).
+
 **Rejected.**
 
 - *Store the TTL in the catalog or in gossip before the grant.* Neither reaches a new cluster. With three nodes, the majority that stores it

@@ -21,6 +21,12 @@ No rule on those nodes can prevent either, and still end the wait after a real l
 n1 to n3 have the same disks in both, and receive the same messages and commands, so they decide alike. A new node has no state that could differ.
 Only the operator knows whether a forced recovery has run.
 
+**Failed attempt.** Only the nodes that a process knew when its replica started counted toward its majority. In the simulator the empty node's join then confirmed nothing. But the
+replaced group acknowledged a write as soon as one member restarted again, or the empty node replaced the unreachable member, which repair does by itself. The rule was removed.
+
+**Refuted lead:** the refusal is final, although another node may reach a majority. It precedes any change, and the client reports an unknown outcome if an earlier attempt had one.
+The same command succeeds through the majority (`ForcedRecoveryTest.removalThatAMinorityRefusesHasNoEffectAndSucceedsOnTheMajority`).
+
 **Rejected.**
 
 - *Require a confirmed catalog, or keep counting removed nodes.* In A the catalog is unconfirmed too, so the wait would never end.

@@ -25,5 +25,10 @@ the rule was removed:
 
 The rule also let a group serve whose members had all been removed (`removedMembersRefuseClientsAfterARestartBehindAPartition`).
 
+**Second failed attempt.** Exactly half of the nodes confirmed the catalog alone, because its forced recovery needs a majority, and the catalog then confirmed the other groups. The reported
+case passed. But the other half can add a node first: with four of seven nodes it recovered the catalog, while the returning three knew only six. The replaced group served in
+`replacedCatalogConfirmsNoReplacedGroup` and `replacedCatalogAuthorizesNoRemovalWithoutTheOperatorsDeclaration`, and the rule was removed. How long the absent nodes have been dead
+proves nothing either, since they can return and do this while the others are down.
+
 **Test.** `ForcedRecoveryTest.completeGroupsServeAfterARestartAlthoughTheOtherNodesAreDead` and, for the upgrade,
 `GroupSuspensionsTest.upgradedMemberOfACompleteGroupServesAlthoughTheOtherNodesAreDead` are expected to fail.

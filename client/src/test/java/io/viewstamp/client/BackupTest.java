@@ -126,6 +126,35 @@ class BackupTest {
         mixed.addNodesBuilder().setName("n2").setFeatureLevel(otherLevel);
         mixed.getCatalogBuilder().addMembersBuilder().setNode("n1");
         status = mixed.build();
+
+        assertRestoreWait(expectsWait);
+    }
+
+    @Test
+    void restoreWaitsForLocksWhileARemovedNodeOfLevelOneIsInTheCatalog() throws InterruptedException {
+        setStatusWithRemovedCatalogMember();
+
+        assertRestoreWait(true);
+    }
+
+    @Test
+    void forcedRecoveryIsRefusedWhileARemovedNodeOfLevelOneIsTheCatalogPrimary() {
+        setStatusWithRemovedCatalogMember();
+
+        assertThatThrownBy(() -> client.getAdmin().forceRecovery("orders"))
+                .isInstanceOf(NotAppliedException.class)
+                .hasMessageContaining("[n2]");
+    }
+
+    private void setStatusWithRemovedCatalogMember() {
+        ClusterStatus.Builder mixed = ClusterStatus.newBuilder();
+        mixed.addNodesBuilder().setName("n1").setState("alive").setFeatureLevel(3);
+        mixed.addNodesBuilder().setName("n2").setState("removed").setFeatureLevel(1);
+        mixed.getCatalogBuilder().setPrimary("n2").addMembersBuilder().setNode("n2");
+        status = mixed.build();
+    }
+
+    private void assertRestoreWait(boolean expectsWait) throws InterruptedException {
         FutureTask<BackupProgress> restore = new FutureTask<>(this::restoreBackup);
         Thread thread = new Thread(restore);
 

@@ -31,6 +31,9 @@ public interface ClusterDirectory {
     /** Returns true if the process of {@code node} appears to run, even with a stalled disk or event loop. */
     boolean isRunning(String node);
 
+    /** Returns true if this node's heartbeats report a stalled disk or event loop. */
+    boolean isOwnNodeStalled();
+
     /**
      * Chooses the members of a new group, its primary first. The choice counts as load on this node until a descriptor
      * of {@code namespace} appears or some seconds pass, so balance is best if one node places all concurrent creations.

@@ -102,7 +102,7 @@ final class GrantDelay {
         for (Hold hold : state.elections.getHolds()) {
             // A shorter lock hold is for the unknown locks of a backup's source, for which a creation never waits.
             if (hold.id != LOCK_HOLD_ID || hold.durationMillis > Limits.MAX_LOCK_TTL_MILLIS) {
-                delayMillis = Math.max(delayMillis, hold.durationMillis);
+                delayMillis = Math.max(delayMillis, getInheritedMillis(hold));
             }
         }
         long maxTtlMillis = getMaxCountedTtlMillis(state);
@@ -113,7 +113,7 @@ final class GrantDelay {
                         session.ttlMillis <= maxTtlMillis ? session.ttlMillis : Limits.MAX_CANDIDATE_TTL_MILLIS);
             }
         }
-        return Math.min(delayMillis, RequestValidator.MAX_GRANT_DELAY_MILLIS);
+        return limitDelay(state, delayMillis);
     }
 
     /**
@@ -127,8 +127,18 @@ final class GrantDelay {
         delayMillis = Math.max(delayMillis, computeForLongLocks(state));
         Hold lockHold = findLockHold(state);
         Hold hold = lockHold == null ? findActivationHold(state) : lockHold;
-        delayMillis = Math.max(delayMillis, hold == null ? 0 : hold.durationMillis);
-        return Math.min(delayMillis, RequestValidator.MAX_GRANT_DELAY_MILLIS);
+        delayMillis = Math.max(delayMillis, hold == null ? 0 : getInheritedMillis(hold));
+        return limitDelay(state, delayMillis);
+    }
+
+    /** The lease behind a hold cannot be revoked, so only another replacement lets an operator end a hold of years. */
+    private static long getInheritedMillis(Hold hold) {
+        return Math.min(hold.durationMillis, Limits.MAX_GRANT_DELAY_MILLIS);
+    }
+
+    private static long limitDelay(NamespaceState state, long delayMillis) {
+        return Math.min(
+                delayMillis, state.hasFeatureLevel(3) ? Limits.MAX_LOCK_DELAY_MILLIS : Limits.MAX_GRANT_DELAY_MILLIS);
     }
 
     /** A longer TTL expires data, such as Kubernetes events after an hour; waiting for it would be an outage. */

@@ -27,7 +27,6 @@ final class RequestValidator {
     /** The limit of etcd. */
     private static final long MAX_SESSION_TTL_MILLIS = 9_000_000_000_000L;
 
-    static final long MAX_GRANT_DELAY_MILLIS = 24 * 60 * 60 * 1000;
     private static final long MAX_START_REVISION = Long.MAX_VALUE / 2;
 
     /** Comparisons and operations of all branches together; a flat transaction within its limits cannot exceed it. */
@@ -145,8 +144,15 @@ final class RequestValidator {
             case ACTIVATE -> {
                 checkBounds("start_revision", command.getActivate().getStartRevision(), 1, MAX_START_REVISION);
                 checkBounds(
-                        "grant_delay_millis", command.getActivate().getGrantDelayMillis(), 0, MAX_GRANT_DELAY_MILLIS);
-                checkBounds("lock_delay_millis", command.getActivate().getLockDelayMillis(), 0, MAX_GRANT_DELAY_MILLIS);
+                        "grant_delay_millis",
+                        command.getActivate().getGrantDelayMillis(),
+                        0,
+                        Limits.MAX_LOCK_DELAY_MILLIS);
+                checkBounds(
+                        "lock_delay_millis",
+                        command.getActivate().getLockDelayMillis(),
+                        0,
+                        Limits.MAX_LOCK_DELAY_MILLIS);
                 checkBounds("quota_bytes", command.getActivate().getQuotaBytes(), 0, Long.MAX_VALUE);
             }
             case REGISTER_CLIENT, UNREGISTER_CLIENT, CLOSE_SESSION, REVOKE_SESSION, SEAL -> {}

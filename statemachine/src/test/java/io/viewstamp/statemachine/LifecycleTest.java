@@ -24,10 +24,13 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.ListSessionsRequest;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class LifecycleTest {
@@ -93,6 +96,44 @@ class LifecycleTest {
         group.changeView(true, 0);
         assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
                 .isEqualTo(400_000);
+    }
+
+    @Test
+    void lockWithATtlAboveOneDayCountsInFullFromFeatureLevelThree() {
+        for (int featureLevel = 2; featureLevel <= 3; featureLevel++) {
+            TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+            group.supportedFeatureLevel = featureLevel;
+            group.execute(activate(1, 0, 0));
+            group.execute(putEphemeral("/locks/truck", "", group.openSession(TimeUnit.DAYS.toMillis(2))));
+
+            NamespaceInfo info = group.execute(seal()).getNamespaceInfo();
+
+            long expectedMillis = TimeUnit.DAYS.toMillis(featureLevel == 3 ? 2 : 1);
+            assertThat(info.getLongestGrantTtlMillis()).isEqualTo(expectedMillis);
+            assertThat(info.getSuccessorDelayMillis()).isEqualTo(expectedMillis);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A second replacement shortens a wait for locks to 24 hours")
+    void lockDelayAboveOneDayCountsInFullForTheNextSuccessor() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        long delayMillis = TimeUnit.DAYS.toMillis(2);
+        group.execute(activate(1, delayMillis, 0));
+
+        assertThat(group.execute(seal()).getNamespaceInfo().getLongestGrantTtlMillis())
+                .isEqualTo(delayMillis);
+    }
+
+    @Test
+    @ExpectedFailure("Locks do not wait if only nodes of earlier releases activate a group of feature level 1")
+    void groupOfFeatureLevelOneRefusesLocksDuringItsGrantDelay() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 1;
+        group.execute(activate(1, 60_000, 0));
+
+        assertThat(group.getFailureCode(putEphemeral("/locks/truck", "", group.openSession(10_000))))
+                .isEqualTo(FailureCode.FAILED_PRECONDITION);
     }
 
     @Test

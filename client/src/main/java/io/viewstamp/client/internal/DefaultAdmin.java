@@ -37,7 +37,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -99,9 +98,11 @@ final class DefaultAdmin implements Admin {
     @Override
     public Route forceRecovery(String namespace) {
         if (NamespaceNames.isValid(namespace)) {
-            List<String> outdatedNodes = getLocalStatus().getNodesList().stream()
-                    .filter(node ->
-                            !node.getState().equals("removed") && node.getFeatureLevel() <= FeatureLevel.INITIAL)
+            ClusterStatus status = getLocalStatus();
+            List<String> outdatedNodes = status.getNodesList().stream()
+                    .filter(node -> !node.getState().equals("removed")
+                            || node.getName().equals(status.getCatalog().getPrimary()))
+                    .filter(node -> node.getFeatureLevel() <= FeatureLevel.INITIAL)
                     .map(NodeStatus::getName)
                     .toList();
             if (!outdatedNodes.isEmpty()) {
@@ -197,7 +198,9 @@ final class DefaultAdmin implements Admin {
     private boolean awaitLocksIfCatalogIsOutdated(String name, BackupSource source) throws InterruptedIOException {
         ClusterStatus status = getLocalStatus();
         Map<String, Integer> levelsByNode = status.getNodesList().stream()
-                .filter(node -> !node.getState().equals("removed"))
+                .filter(node -> !node.getState().equals("removed")
+                        || status.getCatalog().getMembersList().stream()
+                                .anyMatch(member -> member.getNode().equals(node.getName())))
                 .collect(Collectors.toMap(NodeStatus::getName, NodeStatus::getFeatureLevel));
         if (levelsByNode.values().stream().allMatch(level -> level > FeatureLevel.INITIAL)
                 || status.getCatalog().getMembersList().stream()
@@ -205,7 +208,8 @@ final class DefaultAdmin implements Admin {
             return false;
         }
         long delayMillis = Math.max(
-                Limits.MAX_CANDIDATE_TTL_MILLIS, Math.min(source.getSuccessorDelayMillis(), TimeUnit.DAYS.toMillis(1)));
+                Limits.MAX_CANDIDATE_TTL_MILLIS,
+                Math.min(source.getSuccessorDelayMillis(), Limits.MAX_GRANT_DELAY_MILLIS));
         LOG.warn(
                 "The restore of namespace {} starts in {} ms, once earlier locks have expired, because a node has feature level 1",
                 name,

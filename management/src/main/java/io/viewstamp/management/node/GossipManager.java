@@ -234,6 +234,11 @@ public final class GossipManager implements Manager {
     }
 
     @Override
+    public boolean isOwnNodeStalled() {
+        return detector.isOwnNodeStalled();
+    }
+
+    @Override
     public List<String> chooseMembers(String namespace, int replicaCount, long replicaBytes) {
         return selector.chooseMembers(namespace, replicaCount, replicaBytes);
     }

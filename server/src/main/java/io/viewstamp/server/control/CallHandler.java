@@ -3,12 +3,14 @@ package io.viewstamp.server.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.control.catalog.CatalogAcceptor;
 import io.viewstamp.server.control.catalog.CatalogHost;
 import io.viewstamp.server.control.catalog.GroupStarter;
 import io.viewstamp.server.control.catalog.KeyExporter;
+import io.viewstamp.server.control.catalog.OutdatedCatalogGuard;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
@@ -33,6 +35,7 @@ final class CallHandler {
     private final CatalogHost catalogHost;
     private final GroupSuspensions suspensions;
     private final KeyExporter exporter;
+    private final OutdatedCatalogGuard outdatedCatalogGuard;
 
     CallHandler(
             ControlContext context,
@@ -48,9 +51,10 @@ final class CallHandler {
         this.starter = starter;
         this.catalogHost = catalogHost;
         this.exporter = new KeyExporter(context, dataPlane, dataPlane);
+        this.outdatedCatalogGuard = new OutdatedCatalogGuard(context);
     }
 
-    CompletableFuture<Reply.Builder> handle(Call call) {
+    CompletableFuture<Reply.Builder> handle(String sender, Call call) {
         Reply.Builder reply = Reply.newBuilder();
         return switch (call.getBodyCase()) {
             case PROBE ->
@@ -65,6 +69,7 @@ final class CallHandler {
                 starter.onStartGroup(call.getStartGroup(), suspensions::onGroupCreated)
                         .thenApply(reply::setDone);
             case GROUP_REQUEST -> {
+                outdatedCatalogGuard.checkGroupRequest(sender, call.getGroupRequest());
                 CompletableFuture<Response> response = new CompletableFuture<>();
                 dataPlane.callLocalGroup(call.getGroupRequest(), response::complete);
                 yield response.thenApply(reply::setGroupResponse);
@@ -73,7 +78,10 @@ final class CallHandler {
             case SURVEY ->
                 ClusterSurvey.answer(context, dataPlane, call.getSurvey())
                         .thenApply(survey -> reply.setSurvey(addControlState(survey)));
-            case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
+            case EXPORT_KEYS -> {
+                OutdatedCatalogGuard.checkForcedRecovery(context, sender, FailureCode.FAILED_PRECONDITION);
+                yield exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
+            }
             case DIGEST_LOG -> digestLog(call.getDigestLog()).thenApply(reply::setLogDigest);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case TRANSFER_PRIMARY -> {

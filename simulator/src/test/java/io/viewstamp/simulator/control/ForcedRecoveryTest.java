@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
+import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.api.NodeOptions;
@@ -108,6 +109,46 @@ class ForcedRecoveryTest {
                         .hasFailure())
                 .as("the primary of the earlier release refuses")
                 .isTrue();
+    }
+
+    @Test
+    void recoveryIsNotForwardedToARemovedCatalogPrimaryOfFeatureLevelOne() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
+        cluster.run("n1", Requests.resize("_catalog", 5));
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
+        upgradeNodes(cluster, 2, "n1", "n2", "n3");
+        upgradeNodes(cluster, FeatureLevel.CURRENT, "n4");
+        cluster.getNode("n5").kill();
+        cluster.run("n4", Requests.remove("n5", false));
+        cluster.getNode("n5").start();
+        cluster.runForMillis(5_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        cluster.run("n4", Requests.transferPrimary("_catalog", "n5"));
+
+        assertThat(cluster.runExpectingFailure(
+                        "n4", Requests.forceRecovery("default"), FailureCode.FAILED_PRECONDITION))
+                .contains("[n5]", "upgrade");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void upgradedSurvivorRefusesACatalogPrimaryThatWouldNotWaitForLocks(int catalogLevel) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
+        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
+        upgradeNodes(cluster, FeatureLevel.CURRENT, "n3");
+        upgradeNodes(cluster, catalogLevel, "n4", "n5", "n6");
+        long groupId = createNamespaceAndKillMajority(cluster);
+
+        assertThat(cluster.runExpectingFailure(
+                        "n4",
+                        Requests.forceRecovery("orders").setTimeoutMillis(100_000),
+                        FailureCode.FAILED_PRECONDITION))
+                .contains("n1, n2", "upgrade");
+
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.waitUntilHealthy("default", "orders");
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
     }
 
     @ParameterizedTest
@@ -215,6 +256,22 @@ class ForcedRecoveryTest {
 
         cluster.waitUntil(
                 "the group serves", () -> cluster.getStatus("n1", "default").getServing());
+    }
+
+    @Test
+    void removalThatAMinorityRefusesHasNoEffectAndSucceedsOnTheMajority() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
+        cluster.getNode("n8").kill();
+        cluster.runForMillis(1_000);
+        cluster.partition("n4", "n5");
+        cluster.runForMillis(15_000);
+
+        cluster.runExpectingFailure("n4", Requests.remove("n8", false), FailureCode.FAILED_PRECONDITION);
+        cluster.runForMillis(30_000);
+
+        assertThat(cluster.getStatus("n4").getNodes(7).getState()).isNotEqualTo("removed");
+        cluster.run("n1", Requests.remove("n8", false));
     }
 
     @Test
@@ -450,6 +507,55 @@ class ForcedRecoveryTest {
 
         assertThat(cluster.getStatus("n4", "orders").getRemedy()).contains("force-recover");
         cluster.run("n6", Requests.forceRecovery("orders"));
+    }
+
+    @Test
+    void memberWithAStalledDiskCannotBeDeclaredLost() {
+        ScriptedCluster cluster = startWithStalledBestSurvivor();
+        cluster.runExpectingFailure("n6", Requests.remove("n5", true), FailureCode.FAILED_PRECONDITION);
+
+        // Without its replica loop the node answers no survey, and only its heartbeats show that it runs.
+        cluster.getNode("n5").stallReplicaLoop(0, 60_000);
+
+        assertThat(cluster.runExpectingFailure("n6", Requests.remove("n5", true), FailureCode.UNAVAILABLE))
+                .contains("n5", "stalled");
+    }
+
+    @Test
+    void recoveryNamesAStalledSurvivorThatSharesNoGroupWithTheCatalog() {
+        ScriptedCluster cluster = startWithStalledSurvivorApartFromCatalog();
+
+        assertThat(cluster.runExpectingFailure("n4", Requests.forceRecovery("orders"), FailureCode.UNAVAILABLE))
+                .contains("node n2", "stalled");
+
+        cluster.getNode("n2").kill();
+        cluster.runForMillis(15_000);
+        long groupId =
+                cluster.run("n4", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
+    }
+
+    @Test
+    void statusNamesAStalledSurvivorThatSharesNoGroupWithTheReportingNode() {
+        NamespaceStatus status = startWithStalledSurvivorApartFromCatalog().getStatus("n4", "orders");
+
+        assertThat(status.getWaitingFor()).contains("n2", "stalled");
+        assertThat(status.getRemedy()).isEmpty();
+    }
+
+    /** The primary n1 is dead, and the disk of n2 is stalled. */
+    private static ScriptedCluster startWithStalledSurvivorApartFromCatalog() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        cluster.run("n1", Requests.move("default", "n4", "n5", "n6"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "value");
+        cluster.runForMillis(10_000);
+        cluster.getNode("n2").stallDisk(200_000);
+        cluster.getNode("n1").kill();
+        cluster.runForMillis(15_000);
+        return cluster;
     }
 
     /** Three members have lost their state, n4 lacks the latest write, and n5 has it. */

@@ -23,6 +23,7 @@ import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,58 @@ class LockReplacementTest {
                 .isFalse();
         cluster.runForMillis(60_000);
         assertThat(tryLock(groupId, keyFormat)).isTrue();
+    }
+
+    @Test
+    void deletionIsRefusedUntilALockWithATtlAboveOneDayIsRevoked() {
+        ttlMillis = TimeUnit.DAYS.toMillis(2);
+        long groupId = createNamespace();
+        SessionRef.Builder lease = SessionRef.newBuilder().setSessionId(nextLeaseId);
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("session revoke");
+
+        ScriptedCluster.requireSuccess(
+                cluster.callGroup(groupId, Requests.write(Command.newBuilder().setRevokeSession(lease))));
+        cluster.run("n1", Requests.delete("orders"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {172_800_000, 9_000_000_000_000L})
+    void forcedRecoveryDelaysLocksForATtlAboveOneDay(long lockTtlMillis) {
+        cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        ttlMillis = lockTtlMillis;
+        long lostGroupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        assertThat(tryLock(lostGroupId, "truck/%x")).isTrue();
+        cluster.runForMillis(1_000);
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("force-recover");
+
+        long groupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        assertLockDelay(groupId, Math.min(lockTtlMillis, Limits.MAX_LOCK_DELAY_MILLIS));
+    }
+
+    @Test
+    void restoreDelaysLocksForATtlAboveOneDay() {
+        long delayMillis = TimeUnit.DAYS.toMillis(2);
+
+        assertLockDelay(restoreEmptyBackup(delayMillis), delayMillis);
+    }
+
+    private void assertLockDelay(long groupId, long expectedMillis) {
+        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS + 5_000);
+        Request.Builder lock = Requests.put("/locks/truck", "");
+        lock.getWriteBuilder().getCommandBuilder().getPutBuilder().setSessionId(nextLeaseId);
+        assertThat(tryLock(groupId, "services/instance")).as("a plain put").isTrue();
+        assertThat(cluster.callGroup(groupId, lock).getFailure().getMessage())
+                .contains("lock_delay_millis=" + expectedMillis);
     }
 
     @Test
@@ -339,6 +392,34 @@ class LockReplacementTest {
 
         cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
         assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
+    }
+
+    @Test
+    void upgradedPrimaryDelaysItsActivationByACatalogOfAnEarlierRelease() {
+        cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL));
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        cluster.getNode("n4").setFeatureLevel(FeatureLevel.CURRENT);
+        cluster.getNode("n4").kill();
+        cluster.getNode("n4").start();
+        cluster.runForMillis(3_000);
+        long groupId = cluster.run("n1", Requests.startRestore("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        var _ = cluster.sendAdmin(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setFinishRestore(FinishRestoreRequest.newBuilder()
+                                .setNamespace("orders")
+                                .setGroupId(groupId)));
+        // Unlike an earlier release, the simulated catalog waits before its commit, so only the time after that counts.
+        cluster.waitUntil(
+                "the catalog has committed",
+                () -> cluster.resolve("n1", "orders").hasRoute());
+        long commitMillis = cluster.getNowMillis();
+
+        cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
+
+        assertThat(cluster.getNowMillis() - commitMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
     }
 
     @Test

@@ -46,6 +46,29 @@ class NamespaceDeletionTest {
     }
 
     @Test
+    void deletionWithoutNodesForItsForcedRecoveryChangesNothingUntilANodeIsAdded() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1);
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n3", "n4", "n5"))
+                .getRoute()
+                .getGroupId();
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        List.of("n4", "n5").forEach(node -> cluster.run("n1", Requests.remove(node, true)));
+        cluster.getNode("n3").kill();
+        cluster.run("n1", Requests.remove("n3", true));
+
+        cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION);
+        assertThat(cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("replica_count=3 needs as many live nodes");
+
+        cluster.addNode("n6", List.of("n1"));
+        cluster.runForMillis(90_000);
+        assertThat(cluster.getStatus("n1", "orders").getGroupId()).isEqualTo(groupId);
+        cluster.run("n1", Requests.forceRecovery("orders"));
+        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
+    }
+
+    @Test
     void namespaceIsDeletedOnceItsLostMembersHaveReturnedEmpty() {
         ScriptedCluster cluster = startWithNamespaceOnLastNodes();
         List<String> members = List.of("n5", "n6", "n7");

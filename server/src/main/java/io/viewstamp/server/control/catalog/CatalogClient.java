@@ -3,10 +3,8 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
-import io.viewstamp.management.Member;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.cluster.Arguments;
@@ -198,24 +196,10 @@ public final class CatalogClient {
             });
         }
 
-        /** A group of feature level 1 accepts locks at once, and only a primary of level 3 delays its activation instead. */
-        private void checkLockDelaySupported(String primary) {
-            List<String> outdatedNodes = context.getNodeNames().stream()
-                    .filter(node -> context.requireMember(node).featureLevel() <= FeatureLevel.INITIAL)
-                    .toList();
-            Member primaryMember = context.directory().findMember(primary);
-            if (!outdatedNodes.isEmpty() && (primaryMember == null || primaryMember.featureLevel() < 3)) {
-                throw new ControlException(
-                        outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION,
-                        "a forced recovery by the catalog's primary " + primary
-                                + " could give a lock a second holder, because the nodes " + outdatedNodes
-                                + " have feature level 1; upgrade them, or remove those that are gone");
-            }
-        }
-
         private CompletableFuture<Reply> sendRequest(String node) {
             if (request.hasForceRecovery()) {
-                checkLockDelaySupported(node);
+                OutdatedCatalogGuard.checkForcedRecovery(
+                        context, node, outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
             }
             long remainingMillis = context.scheduler().getRemainingMillis(deadlineNanos);
             // The primary has a shorter timeout, so that its reason arrives before this node's deadline.

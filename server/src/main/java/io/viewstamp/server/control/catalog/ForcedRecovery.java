@@ -108,7 +108,12 @@ final class ForcedRecovery {
         RequestHistory.checkBinding(entry, request, FailureCode.FAILED_PRECONDITION);
         GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
         return checkNotServing(context, oldGroup)
-                .thenCompose(_ -> findSurvivor(oldGroup))
+                .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
+                .thenCompose(survey -> {
+                    // A stalled member could not store the fence.
+                    survey.requireNoStall(oldGroup.members());
+                    return findSurvivor(oldGroup, survey);
+                })
                 .thenCompose(survivor -> {
                     NamespaceInfo info = survivor.map(Survivor::info).orElse(NamespaceInfo.getDefaultInstance());
                     long quotaBytes = info.getQuotaBytes() > 0
@@ -116,7 +121,7 @@ final class ForcedRecovery {
                             : entry.record().getActive().getActivation().getQuotaBytes();
                     long grantDelayMillis = info.getLifecycle() == Lifecycle.SEALED
                             ? info.getLongestGrantTtlMillis()
-                            : NamespaceLifecycle.limitGrantDelay(info.getSuccessorDelayMillis());
+                            : lifecycle.limitGrantDelay(info.getSuccessorDelayMillis());
                     return lifecycle
                             .startPendingGroup(
                                     entry,
@@ -146,13 +151,11 @@ final class ForcedRecovery {
     }
 
     /** Returns the replica with the best log, or nothing if it is certain that no member has a log. */
-    private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group) {
-        return ClusterSurvey.collect(context, List.of(group.groupId())).thenCompose(survey -> {
-            checkNoPrimary(group, survey);
-            return checkAbsentMembers(context, group, survey)
-                    .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
-                    .thenApply(rankedNodes -> selectSurvivor(context, group, survey, rankedNodes));
-        });
+    private CompletableFuture<Optional<Survivor>> findSurvivor(GroupDescriptor group, ClusterSurvey survey) {
+        checkNoPrimary(group, survey);
+        return checkAbsentMembers(context, group, survey)
+                .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
+                .thenApply(rankedNodes -> selectSurvivor(context, group, survey, rankedNodes));
     }
 
     /** Fails if any node knows that a member without a reply in {@code survey} runs, because its log may be the best. */
@@ -222,7 +225,8 @@ final class ForcedRecovery {
                 .thenCompose(_ -> fenceGroup(oldGroup, survivor, pending.getGroupId()))
                 // Until the fence, a returning primary can renew locks without any change of its log.
                 .thenCompose(_ -> lifecycle.awaitLevelOrLocks(started, grantDelayMillis, 0))
-                .thenCompose(_ -> findSurvivor(oldGroup))
+                .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
+                .thenCompose(survey -> findSurvivor(oldGroup, survey))
                 .thenApply(latest -> {
                     if (!latest.map(Survivor::clearSize).equals(survivor.map(Survivor::clearSize))) {
                         throw new ControlException(

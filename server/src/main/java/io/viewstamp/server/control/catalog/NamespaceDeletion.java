@@ -9,6 +9,8 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.GroupClient;
@@ -93,16 +95,37 @@ final class NamespaceDeletion {
     /** A deletion that cannot proceed is not recorded, so it cannot take effect long after its caller's timeout. */
     private CompletableFuture<Empty> checkDeletable(Entry entry, long deadlineNanos) {
         GroupDescriptor group = lifecycle.publishActiveGroup(entry);
-        CompletableFuture<Empty> serving = new GroupClient(context, group)
-                .confirmPrimary(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS))
-                .thenApply(_ -> Empty.getDefaultInstance());
+        CompletableFuture<Long> serving = new GroupClient(context, group)
+                .readInfo(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS))
+                .thenApply(NamespaceInfo::getSuccessorDelayMillis);
         return Futures.explainFailure(
-                Futures.recover(
-                        serving,
-                        failure -> requireLost(group, survey -> explainRemovals(group, survey, failure))
-                                .thenApply(_ -> Empty.getDefaultInstance())),
-                FailureCode.UNAVAILABLE,
-                "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status");
+                        Futures.recover(
+                                serving,
+                                failure -> requireLost(group, survey -> explainRemovals(group, survey, failure))
+                                        .thenApply(survey -> getSuccessorDelayMillis(group, survey))),
+                        FailureCode.UNAVAILABLE,
+                        "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status")
+                .thenApply(delayMillis -> checkWaitLimit(entry.namespace(), delayMillis));
+    }
+
+    /** Nothing shortens the wait after the seal, during which the name is unusable. */
+    private static Empty checkWaitLimit(String namespace, long delayMillis) {
+        if (delayMillis > Limits.MAX_GRANT_DELAY_MILLIS) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "namespace " + namespace + " has a session with ttl_millis=" + delayMillis
+                            + " that may hold a lock; first end each session with a TTL above 24 hours: viewstamp session revoke ID;"
+                            + " if the namespace has lost its state, run: viewstamp namespace force-recover "
+                            + namespace);
+        }
+        return Empty.getDefaultInstance();
+    }
+
+    private static long getSuccessorDelayMillis(GroupDescriptor group, ClusterSurvey survey) {
+        return survey.getReplicas(group.groupId()).values().stream()
+                .mapToLong(replica -> replica.getInfo().getSuccessorDelayMillis())
+                .max()
+                .orElse(0);
     }
 
     /** Removed members may have returned behind a partition, even after a loss declaration, so the operator must decide. */
@@ -234,15 +257,13 @@ final class NamespaceDeletion {
 
     private Seal estimateSeal(Entry entry, GroupDescriptor group, ClusterSurvey survey) {
         long revision = 0;
-        long delayMillis = 0;
         for (ReplicaState replica : survey.getReplicas(group.groupId()).values()) {
             revision = Math.max(revision, replica.getInfo().getRevision());
-            delayMillis = Math.max(delayMillis, replica.getInfo().getSuccessorDelayMillis());
         }
         return Seal.newBuilder()
                 .setRevision(lifecycle.computeStartRevision(entry, revision + ForcedRecovery.LOST_REVISION_MARGIN))
-                .setRemainingWaitMillis(
-                        NamespaceLifecycle.addClockDrift(NamespaceLifecycle.limitGrantDelay(delayMillis)))
+                .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(
+                        lifecycle.limitGrantDelay(getSuccessorDelayMillis(group, survey))))
                 .setEstimated(true)
                 .build();
     }

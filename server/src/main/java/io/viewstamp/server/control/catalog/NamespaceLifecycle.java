@@ -27,7 +27,6 @@ import io.viewstamp.server.control.status.GossipExchange;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,9 +45,6 @@ final class NamespaceLifecycle {
 
     /** The wait for grants is longer by this fraction, which covers the drift between clocks. */
     private static final int CLOCK_DRIFT_DIVISOR = 20;
-
-    /** A group refuses an activation with a longer delay. */
-    private static final long MAX_GRANT_DELAY_MILLIS = TimeUnit.DAYS.toMillis(1);
 
     /** About the heap that a key takes beyond its own bytes and those of its value. */
     private static final long KEY_OVERHEAD_BYTES = 100;
@@ -169,7 +165,7 @@ final class NamespaceLifecycle {
     private static boolean hasAwaitedLocks(NamespaceRecord sourceRecord, FinishRestoreRequest request) {
         // Without a seal, only the minimum wait is certain.
         boolean mayHaveLongerLock = request.getBackupRevision() < sourceRecord.getUnsealedRevisionLimit()
-                && request.getSource().getSuccessorDelayMillis() > limitGrantDelay(0);
+                && request.getSource().getSuccessorDelayMillis() > Limits.MAX_CANDIDATE_TTL_MILLIS;
         return !sourceRecord.hasActive()
                 && sourceRecord.getSealedRevision() > 0
                 && !sourceRecord.getSealEstimated()
@@ -235,7 +231,7 @@ final class NamespaceLifecycle {
                             && group != null
                             && group.namespace().equals(namespace);
                 })
-                .mapToLong(wait -> Math.min(wait.getValue(), MAX_GRANT_DELAY_MILLIS))
+                .mapToLong(wait -> Math.min(wait.getValue(), getMaxDelayMillis()))
                 .max()
                 .orElse(0);
     }
@@ -250,8 +246,13 @@ final class NamespaceLifecycle {
     }
 
     /** Returns the grant delay after an unsealed group that reported {@code successorDelayMillis}, or 0 for nothing. */
-    static long limitGrantDelay(long successorDelayMillis) {
-        return Math.clamp(successorDelayMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, MAX_GRANT_DELAY_MILLIS);
+    long limitGrantDelay(long successorDelayMillis) {
+        return Math.clamp(successorDelayMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, getMaxDelayMillis());
+    }
+
+    /** A group's primary may refuse an activation with a longer delay. */
+    private long getMaxDelayMillis() {
+        return isSupportedByAllNodes(3) ? Limits.MAX_LOCK_DELAY_MILLIS : Limits.MAX_GRANT_DELAY_MILLIS;
     }
 
     static ControlException createNoRestoreFailure(long groupId) {

@@ -135,6 +135,7 @@ public final class ClusterSurvey {
             boolean isKnown = context.directory().findMember(subject) != null;
             return reply.setSubjectReachable(isKnown && context.directory().isReachable(subject))
                     .setSubjectRunning(isKnown && context.directory().isRunning(subject))
+                    .setStalled(context.directory().isOwnNodeStalled())
                     .build();
         });
     }
@@ -213,12 +214,32 @@ public final class ClusterSurvey {
     public void requireStopped(String subject) {
         if (repliesByNode.values().stream()
                 .anyMatch(reply -> reply.getSubjectRunning() && !reply.getSubjectReachable())) {
-            throw new ControlException(
-                    FailureCode.UNAVAILABLE,
-                    "node " + subject
-                            + " still runs, with a stalled disk or event loop; repair it, or stop it to continue without its state");
+            throw createStallFailure(subject);
         }
         requireUnreachable(subject);
+    }
+
+    /** Fails with UNAVAILABLE if one of {@code nodes} has replied that it is stalled. */
+    public void requireNoStall(List<String> nodes) {
+        List<String> stalledNodes = selectStalledNodes(nodes);
+        if (!stalledNodes.isEmpty()) {
+            throw createStallFailure(stalledNodes.getFirst());
+        }
+    }
+
+    List<String> selectStalledNodes(List<String> nodes) {
+        return nodes.stream()
+                .filter(node -> repliesByNode
+                        .getOrDefault(node, SurveyReply.getDefaultInstance())
+                        .getStalled())
+                .toList();
+    }
+
+    private static ControlException createStallFailure(String node) {
+        return new ControlException(
+                FailureCode.UNAVAILABLE,
+                "node " + node
+                        + " still runs, with a stalled disk or event loop; repair it, or stop it to continue without its state");
     }
 
     /** Returns the nodes from which a rebuilt catalog has yet to hear. */

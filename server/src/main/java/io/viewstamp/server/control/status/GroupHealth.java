@@ -195,7 +195,11 @@ public final class GroupHealth {
                 .toList();
         String absentNames = String.join(", ", absent);
         List<String> unresponsive = absent.stream().filter(this::isUnresponsive).toList();
-        if (isLost() && unresponsive.isEmpty()) {
+        List<String> stalled = survey.selectStalledNodes(members);
+        if (!stalled.isEmpty() && unresponsive.isEmpty()) {
+            status.setWaitingFor("the stalled disk or event loop of " + String.join(", ", stalled)
+                    + "; stop a node that cannot be repaired" + (absent.isEmpty() ? "" : ", and start " + absentNames));
+        } else if (isLost() && unresponsive.isEmpty()) {
             status.setWaitingFor("an operator: " + String.join(", ", lost) + " have lost their state, and only "
                             + toleratedCount + " of " + members.size() + " members may")
                     .setRemedy(forceCommand);
