@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -462,20 +463,39 @@ class EtcdProtocolTest {
             CompletableFuture<Status> lock = restored.startCall(EtcdMethods.LOCK, createLockRequest(0), 1)
                     .status();
             restored.put("k", copyFromUtf8("v"));
-            Throwable refusal;
-            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
-            // A pause of either process can let the call time out before its refusal arrives.
+            CompletableFuture<?> grant;
+            boolean hasStalled;
+            int attemptCount = 0;
+            // The refusal is due at least 1 s before the deadline, so only a measured stall excuses a timeout.
             do {
-                refusal =
-                        catchThrowable(restored.callAsync(
-                                EtcdMethods.LEASE_GRANT,
-                                Etcd.LeaseGrantRequest.getDefaultInstance(),
-                                Duration.ofSeconds(3))::join);
-                assertThat(refusal).message().containsAnyOf("UNAVAILABLE", "DEADLINE_EXCEEDED", "DATA_LOSS");
-            } while (!refusal.getMessage().contains("grant_delay_millis") && System.nanoTime() - deadlineNanos < 0);
-            assertThat(refusal).hasMessageContainingAll("UNAVAILABLE", "grant_delay_millis=60000");
+                long startNanos = System.nanoTime();
+                grant = restored.callAsync(
+                        EtcdMethods.LEASE_GRANT, Etcd.LeaseGrantRequest.getDefaultInstance(), Duration.ofSeconds(3));
+                hasStalled = measureLongestWriteMillis(restored, startNanos, grant) >= 250;
+            } while (hasStalled && isTimeout(catchThrowable(grant::join)) && ++attemptCount < 10);
+            assertThatThrownBy(grant::join).hasMessageContainingAll("UNAVAILABLE", "grant_delay_millis=60000");
             assertThat(lock).isNotDone();
         }
+    }
+
+    /** Writes without a gap from {@code startNanos} until one write has begun after the end of {@code call}. */
+    private static long measureLongestWriteMillis(EtcdClient writer, long startNanos, CompletableFuture<?> call) {
+        long longestNanos = 0;
+        long previousNanos = startNanos;
+        boolean isDone;
+        do {
+            isDone = call.isDone();
+            writer.put("k", copyFromUtf8("v"));
+            long nowNanos = System.nanoTime();
+            longestNanos = Math.max(longestNanos, nowNanos - previousNanos);
+            previousNanos = nowNanos;
+        } while (!isDone);
+        return TimeUnit.NANOSECONDS.toMillis(longestNanos);
+    }
+
+    private static boolean isTimeout(@Nullable Throwable error) {
+        return Stream.of("DEADLINE_EXCEEDED", "request timed out", "no leader")
+                .anyMatch(String.valueOf(error)::contains);
     }
 
     @Test

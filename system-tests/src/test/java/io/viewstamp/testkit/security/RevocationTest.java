@@ -15,19 +15,46 @@ import io.viewstamp.security.TlsFiles;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.etcd.EtcdClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to open connections when their credential ends. */
 class RevocationTest extends SecuredClusterFixture {
+    private boolean areStreamsOpen;
+
     @ParameterizedTest
-    @ValueSource(strings = {"revocation", "removal", "restriction", "certificate-expiry", "token-expiry"})
+    @ValueSource(
+            strings = {"revocation", "removal", "restriction", "certificate-expiry", "token-expiry", "token-shortening"
+            })
     void openStreamsEndWithTheirCredential(String name) throws Exception {
-        String secret = "secret-of-" + name;
-        String table = "[clients.%s]\nread = ['orders']\ntokens = [{ sha256 = '%s' }]\n"
-                .formatted(name, AccessPolicy.hashToken(secret));
+        for (int lifetimeSeconds = name.endsWith("expiry") ? 10 : 3600; !areStreamsOpen; lifetimeSeconds *= 2) {
+            // A certificate stores whole seconds.
+            Instant expiry = Instant.now().plusSeconds(lifetimeSeconds).truncatedTo(ChronoUnit.SECONDS);
+            try {
+                checkOpenStreams(name, name + "-" + lifetimeSeconds, expiry);
+            } catch (IOException | RuntimeException | AssertionError e) {
+                // Only a setup that has outlasted its credential is repeated.
+                if (areStreamsOpen || Instant.now().isBefore(expiry)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void checkOpenStreams(String name, String clientName, Instant expiry) throws Exception {
+        String secret = "secret-of-" + clientName;
+        String token = name.startsWith("token") ? "expiring-" + secret : "";
+        String table =
+                "[clients.%s]\nread = ['orders']\ntokens = [{ sha256 = '%s' }, { sha256 = '%s', expires = %s }]\n"
+                        .formatted(
+                                clientName,
+                                AccessPolicy.hashToken(secret),
+                                AccessPolicy.hashToken("expiring-" + secret),
+                                expiry);
         CLIENT_TABLES.add(table);
         writeAccessFile();
         for (LocalNode reloading : cluster.getNodes()) {
@@ -36,10 +63,7 @@ class RevocationTest extends SecuredClusterFixture {
                         "the reload", TIMEOUT, () -> etcd.readKey("orders").waitForCode() == Status.Code.OK);
             }
         }
-        String token = name.equals("token-expiry") ? secret : "";
-        // Only the opening of the streams must precede this expiry.
-        Instant expiry = Instant.now().plusSeconds(name.equals("certificate-expiry") ? 30 : 3600);
-        TlsFiles files = token.isEmpty() ? credentials.issueCertificate(toClient(name), expiry) : null;
+        TlsFiles files = token.isEmpty() ? credentials.issueCertificate(toClient(clientName), expiry) : null;
         try (ViewstampClient client = openClient(files, token);
                 RawConnection raw = connectRaw(files);
                 RawConnection unaffected = connectAs("reader");
@@ -49,15 +73,18 @@ class RevocationTest extends SecuredClusterFixture {
             Watch watch = client.getNamespace("orders").watch("", _ -> {});
             EtcdClient.Call<Etcd.WatchResponse> etcdWatch = etcd.watchKey("orders");
             assertThat(etcdWatch.firstResponse().join().getCreated()).isTrue();
+            areStreamsOpen = true;
 
             switch (name) {
                 case "revocation" -> revokeCertificate(files);
                 case "removal" -> CLIENT_TABLES.remove(table);
                 case "restriction" -> CLIENT_TABLES.set(CLIENT_TABLES.indexOf(table), table.replace("orders", "other"));
-                case "token-expiry" ->
+                case "token-shortening" ->
                     CLIENT_TABLES.set(
                             CLIENT_TABLES.indexOf(table),
-                            table.replace(" }", ", expires = " + Instant.now().plusSeconds(10) + " }"));
+                            table.replace(
+                                    expiry.toString(),
+                                    Instant.now().plusSeconds(10).toString()));
                 default -> {}
             }
             writeAccessFile();
