@@ -1,4 +1,4 @@
-# The acquisition of a contended lock counts as a large write (open)
+# The acquisition of a contended lock counts as a large write
 
 **Found by** an independent tester (a model).
 
@@ -7,6 +7,8 @@
 
 **Cause.** `WriteCost` measures a range of up to 256 records. For a longer one it assumes the largest record of the namespace.
 
-**No fix was tried.** An exact cost needs a scan of all waiters for every acquisition, and a lower guess would let results exceed the memory budget again.
+**Fix.** `QueueIndex` keeps a histogram of the record lengths of each long queue, and `WriteCost` takes its bound from that. It is still an upper bound, and needs no scan per acquisition.
 
-**Test.** `WriteCostTest.acquisitionOfALockWith300WaitersIsASmallWrite` is expected to fail.
+**Cost.** About 500 bytes per queue of at least 32 keys. A range that also has persistent keys, or those of a nested lock name, has no index and keeps the namespace's bound.
+
+**Tests.** `WriteCostTest.acquisitionOfALockWith300WaitersIsASmallWrite` and `acquisitionCostsAsMuchAsTheLargestValueOfItsQueue`, which fail without the fix.

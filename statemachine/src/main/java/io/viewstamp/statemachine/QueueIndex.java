@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -32,22 +33,40 @@ final class QueueIndex {
     /** The ephemeral records by their key up to and including its last slash. */
     private final Map<ByteString, NavigableSet<byte[]>> queuesByPrefix = new HashMap<>();
 
+    /** Has the same keys as {@link #queuesByPrefix}. */
+    private final Map<ByteString, RecordSizes> sizesByPrefix = new HashMap<>();
+
     QueueIndex(KeyTree tree) {
         this.tree = tree;
     }
 
     void addEphemeralRecord(byte[] record) {
         NavigableSet<byte[]> queue = findQueue(record);
-        if (queue != null) {
-            queue.add(record);
+        if (queue != null && queue.add(record)) {
+            getSizes(getPrefix(record)).countRecord(record, 1);
         }
     }
 
     void removeEphemeralRecord(byte[] record) {
         NavigableSet<byte[]> queue = findQueue(record);
-        if (queue != null && queue.remove(record) && queue.size() < MIN_QUEUE_LENGTH / 2) {
-            queuesByPrefix.remove(getPrefix(record));
+        if (queue != null && queue.remove(record)) {
+            ByteString prefix = getPrefix(record);
+            getSizes(prefix).countRecord(record, -1);
+            if (queue.size() < MIN_QUEUE_LENGTH / 2) {
+                queuesByPrefix.remove(prefix);
+                sizesByPrefix.remove(prefix);
+            }
         }
+    }
+
+    private RecordSizes getSizes(ByteString prefix) {
+        return Objects.requireNonNull(sizesByPrefix.get(prefix));
+    }
+
+    /** Returns the lengths of the current records in the range of {@code request}, or null unless it reads a long queue. */
+    @Nullable
+    RecordSizes findSizes(RangeRequest request) {
+        return isQueueRead(request) && indexQueue(request) != null ? getSizes(request.getKey()) : null;
     }
 
     private @Nullable NavigableSet<byte[]> findQueue(byte[] record) {
@@ -118,7 +137,11 @@ final class QueueIndex {
                                 && getPrefix(record).size() == prefix.size())) {
             NavigableSet<byte[]> built = new TreeSet<>(CREATION_ORDER);
             tree.scan(range, false, built::add);
-            queuesByPrefix.put(ByteString.copyFrom(range.start), built);
+            RecordSizes sizes = new RecordSizes();
+            built.forEach(record -> sizes.countRecord(record, 1));
+            ByteString copiedPrefix = ByteString.copyFrom(range.start);
+            queuesByPrefix.put(copiedPrefix, built);
+            sizesByPrefix.put(copiedPrefix, sizes);
         }
         NavigableSet<byte[]> queue = queuesByPrefix.get(prefix);
         return queue != null && queue.size() == recordCount ? queue : null;

@@ -24,7 +24,7 @@ final class WriteCost {
     /** Of a log entry and its result in the client table. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
-    /** A range with more records is assumed to hold the largest of the namespace. */
+    /** A range with more records is assumed to hold the largest of its lock queue, or else of the namespace. */
     private static final int MAX_MEASURED_RECORD_COUNT = 256;
 
     /** The heap beyond that of the log entry: new records, the history, and the cached result. */
@@ -161,7 +161,7 @@ final class WriteCost {
         KeyRange range = KeyRange.of(deletion.getKey(), deletion.getRangeEnd());
         int count = state.keys.tree.countRecords(range);
         recordCount += count;
-        resultBytes += deletion.getReturnPrevious() ? computeMaxPageBytes(range, count, 0, true) : 0;
+        resultBytes += deletion.getReturnPrevious() ? computeMaxPageBytes(range, count, 0, true, state.keys.sizes) : 0;
     }
 
     private void addRead(RangeRequest read) {
@@ -179,19 +179,25 @@ final class WriteCost {
         }
         if (!read.getCountOnly()) {
             recordCount += isFiltered || read.getSortTarget() != RangeRequest.SortTarget.KEY ? count : returnedCount;
-            resultBytes += computeMaxPageBytes(range, count, read.getLimit(), !read.getKeysOnly());
+            RecordSizes queueSizes = count > MAX_MEASURED_RECORD_COUNT ? state.keys.queues.findSizes(read) : null;
+            resultBytes += computeMaxPageBytes(
+                    range,
+                    count,
+                    read.getLimit(),
+                    !read.getKeysOnly(),
+                    queueSizes == null ? state.keys.sizes : queueSizes);
         }
     }
 
     /** Returns an upper bound for {@code limit} records, or all for 0, of a range that has {@code count} at present. */
-    private long computeMaxPageBytes(KeyRange range, int count, long limit, boolean withValues) {
+    private long computeMaxPageBytes(KeyRange range, int count, long limit, boolean withValues, RecordSizes sizes) {
         if (range.isSingleKey) {
             return withValues ? estimateRecordLength(range.start) : Records.HEADER_BYTES + range.start.length;
         }
         long maxCount = limit > 0 ? Math.min(limit, Integer.MAX_VALUE) : Integer.MAX_VALUE;
         long unappliedBytes = backlog.getMaxPutBytes(range, maxCount);
         if (count > MAX_MEASURED_RECORD_COUNT) {
-            return unappliedBytes + state.keys.sizes.getMaxBytes(Math.min(count, maxCount));
+            return unappliedBytes + sizes.getMaxBytes(Math.min(count, maxCount));
         }
         IntSummaryStatistics lengths = new IntSummaryStatistics();
         state.keys.tree.scan(range, false, record -> {

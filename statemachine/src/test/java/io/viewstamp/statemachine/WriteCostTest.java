@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.RangeRequest;
-import io.viewstamp.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class WriteCostTest {
@@ -17,22 +16,42 @@ class WriteCostTest {
 
     @Test
     void acquisitionOfALockWith200WaitersIsASmallWrite() {
-        assertThat(estimateAcquisitionBytes(200)).isBetween(1L, (long) MAX_SMALL_WRITE_BYTES);
+        assertThat(estimateAcquisitionBytes(createQueue(200))).isBetween(1L, (long) MAX_SMALL_WRITE_BYTES);
     }
 
     @Test
-    @ExpectedFailure("A read among more than 256 keys costs as much as the largest value of the namespace")
     void acquisitionOfALockWith300WaitersIsASmallWrite() {
-        assertThat(estimateAcquisitionBytes(300)).isBetween(1L, (long) MAX_SMALL_WRITE_BYTES);
+        assertThat(estimateAcquisitionBytes(createQueue(300))).isBetween(1L, (long) MAX_SMALL_WRITE_BYTES);
     }
 
-    private static long estimateAcquisitionBytes(int waiterCount) {
+    @Test
+    void acquisitionCostsAsMuchAsTheLargestValueOfItsQueue() {
+        TestGroup group = createQueue(300);
+        long sessionId = group.openSession(60_000);
+        estimateAcquisitionBytes(group);
+
+        group.execute(putEphemeral("lock/0", "x".repeat(50_000), sessionId));
+        assertThat(estimateAcquisitionBytes(group)).isGreaterThan(50_000);
+
+        group.execute(putEphemeral("lock/0", "", sessionId));
+        assertThat(estimateAcquisitionBytes(group)).isBetween(1L, (long) MAX_SMALL_WRITE_BYTES);
+
+        group.execute(put("lock/0", "x".repeat(50_000)));
+        assertThat(estimateAcquisitionBytes(group)).isGreaterThan(50_000);
+    }
+
+    private static TestGroup createQueue(int waiterCount) {
         TestGroup group = TestGroup.createActive();
         group.execute(put("unrelated", "x".repeat(100_000)));
         long sessionId = group.openSession(60_000);
         for (int index = 0; index < waiterCount; index++) {
             group.execute(putEphemeral("lock/" + index, "", sessionId));
         }
+        return group;
+    }
+
+    private static long estimateAcquisitionBytes(TestGroup group) {
+        long sessionId = group.openSession(60_000);
         Command.Builder acquisition = executeAll(putEphemeral("lock/new", "", sessionId));
         acquisition
                 .getTxnBuilder()
