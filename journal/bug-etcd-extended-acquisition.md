@@ -15,12 +15,4 @@ without them. If it has only read, its comparisons and reads run again with the 
 
 **Cost.** More transactions rewrite a key that etcd would only read. Those that run in two steps take a second log entry if their comparisons fail.
 
-## Still open
-
-Each test below is expected to fail. Neither fix was tried.
-
-**Other forms** (`invertedAcquisitionOutlastsAPendingRelease`), such as a nested or inverted recipe, or one whose failure branch writes. A client can rely on any read of its key,
-so no list of forms is complete.
-
-**A LeaseRevoke and a key of another name** (`pendingRevocationKeepsALaterLockOfAnyName`), as with npm's `etcd3`. A record does not show that it is such a lock.
-If every new key of the lease counted as a conflict, ordinary puts would use up the three guarded attempts, and remove the guard from the known locks too.
+A [later fix](bug-etcd-late-release-of-any-lock.md) covers transactions of other forms and keys of other names.

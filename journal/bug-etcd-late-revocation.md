@@ -31,6 +31,4 @@ that unlocks after its second Lock. That Unlock must apply, so no server can fix
 log the Go recipe's repeated acquisition as a write of the key. As a member it ignores the new field, so the others must too, or their states would diverge. The test shows only
 this last part, because the suite runs no released build. The case ends with the upgrade.
 
-**A LeaseRevoke after three conflicts** (`pendingRevocationKeepsAnAcquisitionAfterThreeConflicts`). The fourth attempt has no guard. Otherwise nobody could revoke the lease
-of a busy holder (`leaseThatKeepsAcquiringLocksCanBeRevoked`). That holder has acquired locks while the revocation was still awaited, so a timely one would also have ended
-its lock without notice. A log entry that first bars the lease from acquiring would close the case. It was not tried: a failed call would leave a lease that renews but cannot lock.
+A LeaseRevoke after three conflicts had no guard until a [later fix](bug-etcd-late-release-of-any-lock.md).

@@ -25,8 +25,11 @@ final class KeyCalls {
                 .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
     }
 
+    /** From feature level 3, fails with FENCED if {@code request} selects a single key and that has a lease. */
     static CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Keyspace keyspace, Etcd.DeleteRangeRequest request) {
-        return keyspace.execute(Command.newBuilder().setDeleteRange(NativeRequests.toDeleteRange(request)))
+        return keyspace.execute(Command.newBuilder()
+                        .setDeleteRange(NativeRequests.toDeleteRange(request))
+                        .setMaxAcquisitionRevision(0))
                 .thenApply(result -> EtcdResponses.toDeleteRange(
                         result.getDeleteRange(), keyspace.createHeader(result.getRevision())));
     }

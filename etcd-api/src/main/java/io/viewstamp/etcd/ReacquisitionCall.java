@@ -1,8 +1,8 @@
 package io.viewstamp.etcd;
 
-import io.grpc.Context;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.LockRecipes;
@@ -12,6 +12,7 @@ import io.viewstamp.protocol.TxnRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The transaction with which the mutex and the election of etcd's Go client acquire: it creates NAME/LEASE if that is absent,
@@ -68,20 +69,22 @@ final class ReacquisitionCall {
 
     /** Executes {@code request} with a rewrite of each of {@code acquisitions} at the start of its failure branch. */
     static CompletableFuture<Etcd.TxnResponse> executeTxn(
-            Keyspace keyspace, Etcd.TxnRequest request, List<Etcd.PutRequest> acquisitions, Context call) {
+            Keyspace keyspace,
+            Etcd.TxnRequest request,
+            List<Etcd.PutRequest> acquisitions,
+            Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
         TxnRequest.Builder txn = NativeRequests.toTxn(request);
         acquisitions.forEach(put -> txn.addFailure(0, TxnOperation.newBuilder().setTxn(createRewrite(put))));
-        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), call)
-                .thenApply(result -> {
-                    Etcd.TxnResponse response =
-                            EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
-                    return response.getSucceeded()
-                            ? response
-                            : response.toBuilder()
-                                    .clearResponses()
-                                    .addAllResponses(response.getResponsesList()
-                                            .subList(acquisitions.size(), response.getResponsesCount()))
-                                    .build();
-                });
+        return commandExecutor.apply(Command.newBuilder().setTxn(txn)).thenApply(result -> {
+            Etcd.TxnResponse response =
+                    EtcdResponses.toTxn(result.getTxn(), keyspace.createHeader(result.getRevision()));
+            return response.getSucceeded()
+                    ? response
+                    : response.toBuilder()
+                            .clearResponses()
+                            .addAllResponses(response.getResponsesList()
+                                    .subList(acquisitions.size(), response.getResponsesCount()))
+                            .build();
+        });
     }
 }

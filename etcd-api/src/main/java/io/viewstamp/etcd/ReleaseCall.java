@@ -3,6 +3,7 @@ package io.viewstamp.etcd;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Status;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -25,15 +26,16 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * A call that releases a lock. It can arrive after its client has given it up and has locked again under the same key, and
  * nothing in the request tells the two acquisitions apart. So this class reads the lock, confirms that the client still waits
- * for the call, and submits a deletion that any later acquisition invalidates, however long it is delayed. Each acquisition
- * writes the key; see {@link ReacquisitionCall}. After a conflict all steps are repeated. Other writes are then ignored, because
- * they could prevent the deletion forever.
+ * for the call, and submits a deletion that any later acquisition invalidates, however long it is delayed. After a conflict
+ * all steps are repeated. Other writes are then ignored, because they could prevent the deletion forever. Comparisons guard
+ * the keys of known lock recipes at every feature level, and max_acquisition_revision guards all leased keys from level 3.
  */
 final class ReleaseCall {
     /** A random lease id is larger. A key with a smaller number, such as jobs/12, is read only once it has proved to be a lock. */
@@ -44,8 +46,8 @@ final class ReleaseCall {
     /** Leaves room for the enclosing comparisons within the limit of a transaction. */
     private static final int MAX_GUARDED_OPERATION_COUNT = 64;
 
-    /** After that a revocation is unconditional, or a lease that keeps acquiring locks could never be revoked. */
-    private static final int MAX_REVOCATION_CONFLICT_COUNT = 3;
+    /** After that the primary delays conflicting acquisitions, which could otherwise prevent the release forever. */
+    private static final int CONFLICT_COUNT_BEFORE_DELAY = 3;
 
     private static final Status CONFLICTS_TIMED_OUT = Status.UNAVAILABLE.withDescription(
             "the call was not applied, because its lock was acquired again in each attempt within timeout_millis="
@@ -59,6 +61,9 @@ final class ReleaseCall {
 
     private int conflictCount;
     private long firstConflictNanos;
+
+    /** From the last FENCED failure. */
+    private long lastConfirmationNumber;
 
     ReleaseCall(Keyspace keyspace, EtcdCall<?> call) {
         this.keyspace = keyspace;
@@ -92,7 +97,10 @@ final class ReleaseCall {
     /** The mutex of etcd's Go client unlocks by deleting its key. */
     CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Etcd.DeleteRangeRequest request) {
         if (!mayDeleteCandidate(request)) {
-            return KeyCalls.deleteRange(keyspace, request);
+            return Futures.recoverFrom(
+                    KeyCalls.deleteRange(keyspace, request),
+                    FailureCode.FENCED,
+                    () -> deleteCandidate(request, _ -> true));
         }
         if (!hasShortLease(request.getKey())) {
             return deleteCandidate(request, _ -> true);
@@ -104,7 +112,7 @@ final class ReleaseCall {
                         : deleteCandidate(request, _ -> true));
     }
 
-    /** However late it applies, {@code operation} deletes no lock, so it needs neither a read nor a confirmation. */
+    /** Executes {@code operation} unless one of {@code keys} has the lease that its name ends with. */
     private CompletableFuture<TxnResponse> executeUnlessLocks(List<ByteString> keys, TxnOperation.Builder operation) {
         TxnRequest.Builder txn = TxnRequest.newBuilder().addSuccess(operation);
         keys.forEach(key -> txn.addComparesBuilder()
@@ -112,7 +120,7 @@ final class ReleaseCall {
                 .setKey(key)
                 .setOperator(Compare.Operator.NOT_EQUAL)
                 .setSessionId(parseLease(key)));
-        return keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), callContext)
+        return executeRelease(Command.newBuilder().setTxn(txn))
                 .thenApply(result -> result.getTxn().toBuilder()
                         .setRevision(result.getRevision())
                         .build());
@@ -129,7 +137,7 @@ final class ReleaseCall {
                 .flatMap(put -> Stream.of(put.getKey(), put.getKey()))
                 .toList();
         if (keys.isEmpty() && canEncloseTxn(request, addedKeys)) {
-            return ReacquisitionCall.executeTxn(keyspace, request, acquisitions, callContext);
+            return ReacquisitionCall.executeTxn(keyspace, request, acquisitions, this::executeRelease);
         }
         return executeWithoutRewrites(request, keys)
                 .thenCompose(response -> response.getSucceeded()
@@ -144,7 +152,7 @@ final class ReleaseCall {
     private CompletableFuture<Etcd.TxnResponse> repeatFailureBranch(
             Etcd.TxnRequest request, List<Etcd.PutRequest> acquisitions) {
         return ReacquisitionCall.executeTxn(
-                        keyspace, request.toBuilder().clearSuccess().build(), acquisitions, callContext)
+                        keyspace, request.toBuilder().clearSuccess().build(), acquisitions, this::executeRelease)
                 .thenCompose(response -> {
                     if (!response.getSucceeded()) {
                         return CompletableFuture.completedFuture(response);
@@ -156,19 +164,11 @@ final class ReleaseCall {
 
     /** The election of etcd's Go client and the lock of python-etcd3 are released with a transaction, which deletes {@code keys}. */
     private CompletableFuture<Etcd.TxnResponse> executeWithoutRewrites(Etcd.TxnRequest request, List<ByteString> keys) {
-        if (keys.isEmpty()) {
-            return KeyCalls.executeTxn(
-                    keyspace, request, command -> keyspace.executeAfterGrantDelay(command, callContext));
-        }
         boolean areLeasesShort = keys.stream().allMatch(ReleaseCall::hasShortLease);
-        if (!canEncloseTxn(request, keys)) {
-            TxnRequest txn = NativeRequests.toTxn(request).build();
-            return areLeasesShort
-                    ? Futures.recoverFrom(
-                            executeWithAcquisitionLimit(txn, 0),
-                            FailureCode.FENCED,
-                            () -> executeUnlessAcquiredLater(txn, keys.getFirst()))
-                    : executeUnlessAcquiredLater(txn, keys.getFirst());
+        if (keys.isEmpty() || !canEncloseTxn(request, keys)) {
+            // Below feature level 3, only the PING protects a known lock in such a transaction.
+            return KeyCalls.executeTxn(
+                    keyspace, request, areLeasesShort ? this::executeRelease : this::executeAfterRead);
         }
         if (!areLeasesShort) {
             return executeGuardedTxn(request, keys);
@@ -188,26 +188,6 @@ final class ReleaseCall {
                         request, keys.stream().mapToInt(ByteString::size).sum());
     }
 
-    /** The read of {@code key} only supplies the current revision. */
-    private CompletableFuture<Etcd.TxnResponse> executeUnlessAcquiredLater(TxnRequest txn, ByteString key) {
-        return keyspace.read(Request.newBuilder()
-                        .setRange(RangeRequest.newBuilder().setKey(key).setKeysOnly(true)))
-                .thenCompose(read -> call.confirmNotCancelled()
-                        .thenApply(_ -> read.getRange().getRevision()))
-                .thenCompose(revision ->
-                        Futures.recoverFrom(executeWithAcquisitionLimit(txn, revision), FailureCode.FENCED, () -> {
-                            countConflict();
-                            return executeUnlessAcquiredLater(txn, key);
-                        }));
-    }
-
-    private CompletableFuture<Etcd.TxnResponse> executeWithAcquisitionLimit(TxnRequest txn, long maxRevision) {
-        return keyspace.executeAfterGrantDelay(
-                        Command.newBuilder().setTxn(txn).setMaxAcquisitionRevision(maxRevision), callContext)
-                .thenCompose(result ->
-                        createResponse(result.getTxn(), result.getTxn().getRevision()));
-    }
-
     private CompletableFuture<Etcd.TxnResponse> executeGuardedTxn(Etcd.TxnRequest request, List<ByteString> keys) {
         TxnRequest txn = NativeRequests.toTxn(request).build();
         TxnRequest.Builder reads = TxnRequest.newBuilder();
@@ -219,14 +199,15 @@ final class ReleaseCall {
         return keyspace.read(Request.newBuilder().setReadTxn(reads))
                 .thenApply(Response::getReadTxn)
                 .thenCompose(read -> read.getSucceeded()
-                        ? executeIfAwaited(guardTxn(txn, keys, read)).thenCompose(result -> {
-                            if (result.getTxn().getSucceeded()) {
-                                return createResponse(
-                                        result.getTxn().getResults(0).getTxn(), result.getRevision());
-                            }
-                            countConflict();
-                            return executeGuardedTxn(request, keys);
-                        })
+                        ? executeIfAwaited(guardTxn(txn, keys, read), read.getRevision())
+                                .thenCompose(result -> {
+                                    if (result.getTxn().getSucceeded()) {
+                                        return createResponse(
+                                                result.getTxn().getResults(0).getTxn(), result.getRevision());
+                                    }
+                                    countConflict();
+                                    return executeGuardedTxn(request, keys);
+                                })
                         : createResponse(read, read.getRevision()));
     }
 
@@ -312,23 +293,13 @@ final class ReleaseCall {
         return keyspace.read(Request.newBuilder()
                         .setGetSession(GetSessionRequest.newBuilder().setSessionId(request.getId())))
                 .thenApply(Response::getGetSession)
-                .thenCompose(session -> {
-                    Command.Builder command = Command.newBuilder()
-                            .setRevokeSession(SessionRef.newBuilder()
-                                    .setSessionId(request.getId())
-                                    .setGeneration(session.getGeneration()));
-                    if (conflictCount < MAX_REVOCATION_CONFLICT_COUNT) {
-                        command.setMaxAcquisitionRevision(session.getRevision());
-                    }
-                    return Futures.recoverFrom(
-                            executeIfAwaited(command)
-                                    .thenApply(result -> keyspace.createHeaderResponse(result.getRevision())),
-                            FailureCode.FENCED,
-                            () -> {
-                                conflictCount++;
-                                return revokeLease(request);
-                            });
-                });
+                .thenCompose(session -> executeIfAwaited(
+                        Command.newBuilder()
+                                .setRevokeSession(SessionRef.newBuilder()
+                                        .setSessionId(request.getId())
+                                        .setGeneration(session.getGeneration())),
+                        session.getRevision()))
+                .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
     }
 
     private CompletableFuture<Etcd.DeleteRangeResponse> deleteCandidate(
@@ -342,12 +313,12 @@ final class ReleaseCall {
                     if (range.getKeyValuesCount() == 0 || !isAddressed.test(range.getKeyValues(0))) {
                         return createResponse(DeleteRangeResponse.getDefaultInstance(), range.getRevision());
                     }
-                    return deleteIfUnchanged(deletion, range.getKeyValues(0));
+                    return deleteIfUnchanged(deletion, range.getKeyValues(0), range.getRevision());
                 });
     }
 
     private CompletableFuture<Etcd.DeleteRangeResponse> deleteIfUnchanged(
-            DeleteRangeRequest.Builder deletion, KeyValue candidate) {
+            DeleteRangeRequest.Builder deletion, KeyValue candidate, long readRevision) {
         TxnRequest.Builder txn = TxnRequest.newBuilder()
                 .addCompares(Compare.newBuilder()
                         .setKey(candidate.getKey())
@@ -356,7 +327,7 @@ final class ReleaseCall {
                 .addFailure(QueueCalls.selectKey(candidate.getKey()));
         addGuard(txn, candidate);
         Command.Builder command = Command.newBuilder().setTxn(txn);
-        return (isLock(candidate) ? executeIfAwaited(command) : keyspace.execute(command))
+        return (candidate.getSessionId() != 0 ? executeIfAwaited(command, readRevision) : executeRelease(command))
                 .thenApply(CommandResult::getTxn)
                 .thenCompose(result -> {
                     if (result.getSucceeded()) {
@@ -367,7 +338,7 @@ final class ReleaseCall {
                             stored.isEmpty() ? 0 : stored.getFirst().getCreateRevision();
                     if (createRevision == candidate.getCreateRevision()) {
                         countConflict();
-                        return deleteIfUnchanged(deletion, stored.getFirst());
+                        return deleteIfUnchanged(deletion, stored.getFirst(), result.getRevision());
                     }
                     // Another call has deleted the key. This one takes effect at the last revision without it.
                     return createResponse(
@@ -376,8 +347,45 @@ final class ReleaseCall {
                 });
     }
 
-    private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command) {
-        return call.confirmNotCancelled().thenCompose(_ -> keyspace.executeAfterGrantDelay(command, callContext));
+    /** The first attempt deletes no leased key, however late it applies, so it needs neither a read nor a PING. */
+    private CompletableFuture<CommandResult> executeRelease(Command.Builder command) {
+        return attemptRelease(command.setMaxAcquisitionRevision(0));
+    }
+
+    /** The read only supplies the current revision. */
+    private CompletableFuture<CommandResult> executeAfterRead(Command.Builder command) {
+        return keyspace.read(Request.newBuilder()
+                        .setRange(RangeRequest.newBuilder()
+                                .setKey(KeyCalls.ZERO_BYTE)
+                                .setKeysOnly(true)))
+                .thenCompose(read -> executeIfAwaited(command, read.getRange().getRevision()));
+    }
+
+    /** Both limits predate the PING, so they cover only acquisitions that occurred while the client still waited. */
+    private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command, long readRevision) {
+        command.setMaxAcquisitionRevision(readRevision).setMaxConfirmationNumber(lastConfirmationNumber);
+        return call.confirmNotCancelled().thenCompose(_ -> {
+            if (conflictCount >= CONFLICT_COUNT_BEFORE_DELAY) {
+                // The duration of several attempts, so that it covers the next one.
+                long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstConflictNanos);
+                command.setAcquisitionDelayMillis(Math.clamp(elapsedMillis, 1, Integer.MAX_VALUE));
+            }
+            return attemptRelease(command);
+        });
+    }
+
+    private CompletableFuture<CommandResult> attemptRelease(Command.Builder command) {
+        return keyspace.executeAfterGrantDelay(command, callContext).exceptionallyCompose(error -> {
+            if (!(Futures.unwrapError(error) instanceof ViewstampException conflict)
+                    || conflict.getCode() != FailureCode.FENCED) {
+                return CompletableFuture.failedFuture(error);
+            }
+            lastConfirmationNumber = conflict.getFailure().getLastConfirmationNumber();
+            if (command.getMaxAcquisitionRevision() != 0) {
+                countConflict();
+            }
+            return executeAfterRead(command);
+        });
     }
 
     private CompletableFuture<Etcd.TxnResponse> createResponse(TxnResponse response, long revision) {

@@ -186,6 +186,11 @@ final class NamespaceState {
             if (succeeds) {
                 checkKeyOwner(write.key(), write.value(), write.sessionId(), write.isConditional());
                 keys.put(write.key(), previous, write.value(), write.sessionId());
+            }
+            if (write.isConditional() && write.sessionId() != 0) {
+                Transaction.recordAcquisition(this, ByteString.copyFrom(write.key()), write.sessionId());
+            }
+            if (succeeds) {
                 checkQuota();
             }
         } catch (RequestException exception) {
@@ -233,7 +238,7 @@ final class NamespaceState {
             case EXPIRE_SESSIONS ->
                 deleteSessionKeys(
                         () -> findSessions(entry.getExpireSessions()),
-                        Long.MAX_VALUE,
+                        AcquisitionLimit.UNLIMITED,
                         expired -> expired.forEach(session -> endSession(session, true)));
             case RENEW_SESSIONS -> findSessions(entry.getRenewSessions()).forEach(sessions::clearIdle);
             case MARK_SESSIONS_IDLE -> sessions.markAllIdle();
@@ -369,13 +374,24 @@ final class NamespaceState {
                 result.setPut(Transaction.putKey(this, command.getPut(), false, new ResponseLimit(settings), budget));
             case DELETE_RANGE ->
                 advanceTask(
-                        () -> new RangeDeletion(keys, command.getDeleteRange(), new ResponseLimit(settings)),
+                        () -> {
+                            AcquisitionLimit.fromCommand(this, command).checkDeletion(this, command.getDeleteRange());
+                            return new RangeDeletion(keys, command.getDeleteRange(), new ResponseLimit(settings));
+                        },
                         result::setDeleteRange);
             case TXN ->
                 advanceTask(
                         () -> new Transaction(
-                                this, keys.liveReader, command.getTxn(), getMaxAcquisitionRevision(command)),
-                        result::setTxn);
+                                this, keys.liveReader, command.getTxn(), AcquisitionLimit.fromCommand(this, command)),
+                        response -> {
+                            Transaction.forEachOperation(
+                                    command.getTxn(),
+                                    operation -> Transaction.recordAcquisition(
+                                            this,
+                                            operation.getPut().getKey(),
+                                            operation.getPut().getSessionId()));
+                            result.setTxn(response);
+                        });
             case COMPACT -> {
                 keys.compact(command.getCompact().getRevision());
                 keys.deletions.discardBefore(keys.getCompactRevision());
@@ -398,12 +414,12 @@ final class NamespaceState {
             case CLOSE_SESSION ->
                 deleteSessionKeys(
                         () -> List.of(sessions.getSession(command.getCloseSession())),
-                        Long.MAX_VALUE,
+                        AcquisitionLimit.UNLIMITED,
                         closed -> endSession(closed.getFirst(), false));
             case REVOKE_SESSION ->
                 revokeSessions(
                         () -> List.of(sessions.getSession(command.getRevokeSession())),
-                        getMaxAcquisitionRevision(command),
+                        AcquisitionLimit.fromCommand(this, command),
                         opNumber);
             case CAMPAIGN -> {
                 CampaignRequest request = command.getCampaign();
@@ -445,7 +461,8 @@ final class NamespaceState {
                 shardSets.clearStuckMember(request.getShardSet(), sessions.getSession(request.getSession()));
             }
             case MANAGE_SHARD_SET ->
-                revokeSessions(() -> shardSets.manage(command.getManageShardSet()), Long.MAX_VALUE, opNumber);
+                revokeSessions(
+                        () -> shardSets.manage(command.getManageShardSet()), AcquisitionLimit.UNLIMITED, opNumber);
             case SET_QUOTA -> quotaBytes = command.getSetQuota().getQuotaBytes();
             case IMPORT_KEYS -> importKeys(command.getImportKeys());
             case ACTIVATE -> activate(opNumber, command.getActivate(), entry.getSettings());
@@ -473,14 +490,8 @@ final class NamespaceState {
                 .setRevision(keys.getRevision());
     }
 
-    private long getMaxAcquisitionRevision(Command command) {
-        return command.hasMaxAcquisitionRevision() && hasFeatureLevel(3)
-                ? command.getMaxAcquisitionRevision()
-                : Long.MAX_VALUE;
-    }
-
-    private void revokeSessions(Supplier<List<Session>> selector, long maxAcquisitionRevision, long opNumber) {
-        deleteSessionKeys(selector, maxAcquisitionRevision, revokedSessions -> {
+    private void revokeSessions(Supplier<List<Session>> selector, AcquisitionLimit limit, long opNumber) {
+        deleteSessionKeys(selector, limit, revokedSessions -> {
             elections.holdGrants(revokedSessions, opNumber);
             revokedSessions.forEach(session -> endSession(session, false));
         });
@@ -489,14 +500,14 @@ final class NamespaceState {
     /**
      * Calls {@code selector} in the first step of the entry, and {@code onDeleted} in the last.
      *
-     * @param maxAcquisitionRevision {@link Long#MAX_VALUE} for no limit; any other value requires exactly one session
+     * @param limit requires exactly one session, unless it is {@link AcquisitionLimit#UNLIMITED}
      */
     private void deleteSessionKeys(
-            Supplier<List<Session>> selector, long maxAcquisitionRevision, Consumer<List<Session>> onDeleted) {
+            Supplier<List<Session>> selector, AcquisitionLimit limit, Consumer<List<Session>> onDeleted) {
         advanceTask(
                 () -> {
                     List<Session> selected = selector.get();
-                    Iterator<ByteString> uncheckedKeys = maxAcquisitionRevision == Long.MAX_VALUE
+                    Iterator<ByteString> uncheckedKeys = limit.isUnlimited()
                             ? Collections.emptyIterator()
                             : keys.getSessionKeys(selected.getFirst().id).iterator();
                     return stepBudget -> {
@@ -506,7 +517,7 @@ final class NamespaceState {
                             }
                             ByteString key = uncheckedKeys.next();
                             stepBudget.chargeRecord(key.size());
-                            Transaction.checkAcquisitionRevision(this, key, maxAcquisitionRevision);
+                            limit.checkKey(this, key);
                         }
                         return selected.stream().allMatch(session -> keys.deleteSessionKeys(session.id, stepBudget))
                                 ? selected

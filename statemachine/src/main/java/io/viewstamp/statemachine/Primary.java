@@ -37,6 +37,7 @@ final class Primary {
     private final LogWriter log;
     private final WriteBacklog backlog = new WriteBacklog();
     private final WriteAdmission admission;
+    private final AcquisitionDelays acquisitionDelays;
     private final ServingClock clock;
     private final SessionTimers sessionTimers;
     private final Compactor compactor;
@@ -72,6 +73,7 @@ final class Primary {
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
         this.admission = new WriteAdmission(context, state, backlog);
+        this.acquisitionDelays = new AcquisitionDelays(context, state);
         this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
         this.lastProbeMillis = clock.getMillis();
     }
@@ -102,6 +104,7 @@ final class Primary {
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported();
         if (decoded instanceof ClientRequest.Put put
+                && (put.write().sessionId() == 0 || !acquisitionDelays.isActive())
                 && admission.hasRoomForKey(put.write())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
@@ -129,6 +132,11 @@ final class Primary {
                     .setMaxCachedResultBytes(options.maxCachedResultBytes())
                     .setMaxResponseBytes(options.maxResponseBytes()));
         }
+        if (acquisitionDelays.isCommandDelayed(command)) {
+            // The refusal is logged, so that the retry of an executed write still gets its first result.
+            entry.setWrite(request.getWrite().toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
+                    .setRefusal(AcquisitionDelays.REFUSAL);
+        }
         WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
         Command admitted = entry.getWrite().getCommand();
         if (!tryChargeWrite(
@@ -141,6 +149,7 @@ final class Primary {
         backlog.addWrite(log.getLastOpNumber(), cost);
         resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
         countRevocation(command, 1);
+        acquisitionDelays.addDelays(admitted);
         return true;
     }
 

@@ -21,8 +21,11 @@ final class Session {
     /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
     long idleSinceMillis = NOT_IDLE;
 
-    /** Of the last put with reacquires_lock that has rewritten one of the session's keys, or 0. */
+    /** Of the last transaction or put with reacquires_lock that has rewritten one of the session's keys, or 0. */
     long reacquisitionRevision;
+
+    /** Of the last transaction that contained a put of one of the session's keys but did not execute it, or 0. */
+    long confirmationNumber;
 
     boolean hasEnded;
 

@@ -33,6 +33,9 @@ final class SessionTable {
     /** From feature level 3: the longest TTL of any session that has acquired a lock, also if it has ended. */
     long maxLockTtlMillis;
 
+    /** From feature level 3: the highest {@link Session#confirmationNumber} so far. */
+    long lastConfirmationNumber;
+
     /** The open sessions that {@link GrantDelay#recordEarlierLocks} has found. */
     final LongSet earlierLockSessionIds = new LongOpenHashSet(0);
 
@@ -161,9 +164,13 @@ final class SessionTable {
         Arrays.setAll(idleSinceMillis, index -> captured[index].idleSinceMillis);
         long[] reacquisitionRevisions = new long[captured.length];
         Arrays.setAll(reacquisitionRevisions, index -> captured[index].reacquisitionRevision);
+        long capturedConfirmationNumber = lastConfirmationNumber;
+        long[] confirmationNumbers = new long[captured.length];
+        Arrays.setAll(confirmationNumbers, index -> captured[index].confirmationNumber);
         return header -> {
             header.setNextSessionId(capturedNextId)
                     .setMaxLockTtlMillis(capturedLockTtlMillis)
+                    .setLastConfirmationNumber(capturedConfirmationNumber)
                     .setServingClockMillis(capturedClockMillis)
                     .setLateMarksIncomplete(capturedIncomplete);
             for (int index = 0; index < captured.length; index++) {
@@ -172,6 +179,7 @@ final class SessionTable {
                         .setGeneration(captured[index].generation)
                         .setTtlMillis(captured[index].ttlMillis)
                         .setReacquisitionRevision(reacquisitionRevisions[index])
+                        .setConfirmationNumber(confirmationNumbers[index])
                         .setHasEarlierLock(capturedLockSessionIds.contains(captured[index].id))
                         .setIdleSinceMillis(idleSinceMillis[index]));
             }
@@ -181,12 +189,14 @@ final class SessionTable {
     void restoreState(SnapshotHeader header) {
         nextSessionId = header.getNextSessionId();
         maxLockTtlMillis = header.getMaxLockTtlMillis();
+        lastConfirmationNumber = header.getLastConfirmationNumber();
         areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {
             Session session = new Session(state.getId(), state.getGeneration(), state.getTtlMillis());
             session.idleSinceMillis = state.getIdleSinceMillis();
             session.reacquisitionRevision = state.getReacquisitionRevision();
+            session.confirmationNumber = state.getConfirmationNumber();
             if (state.getHasEarlierLock()) {
                 earlierLockSessionIds.add(session.id);
             }

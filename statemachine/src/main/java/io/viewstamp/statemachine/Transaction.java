@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Executes a transaction. As in etcd, all comparisons, nested ones included, see the state before the first operation. */
@@ -21,7 +22,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
     private final NamespaceState state;
     private final KeyReader reader;
     private final ResponseLimit limit;
-    private final long maxAcquisitionRevision;
+    private final AcquisitionLimit acquisitionLimit;
 
     /** Evaluated at the start, because elections may change between the steps of a read. */
     private final Set<Fence> currentFences = new HashSet<>();
@@ -29,12 +30,12 @@ final class Transaction implements ResumableTask<TxnResponse> {
     private final Branch root;
 
     Transaction(NamespaceState state, KeyReader reader, TxnRequest request) {
-        this(state, reader, request, Long.MAX_VALUE);
+        this(state, reader, request, AcquisitionLimit.UNLIMITED);
     }
 
-    Transaction(NamespaceState state, KeyReader reader, TxnRequest request, long maxAcquisitionRevision) {
+    Transaction(NamespaceState state, KeyReader reader, TxnRequest request, AcquisitionLimit acquisitionLimit) {
         this.state = state;
-        this.maxAcquisitionRevision = maxAcquisitionRevision;
+        this.acquisitionLimit = acquisitionLimit;
         this.reader = reader;
         this.limit = new ResponseLimit(state.settings);
         this.root = new Branch(request, false);
@@ -135,10 +136,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
                 case RANGE -> new RangeRead(reader, next.getRange(), limit).mapResult(result::setRange);
                 case PUT -> budget -> result.setPut(putKey(state, next.getPut(), isConditional, limit, budget));
                 case DELETE_RANGE -> {
-                    if (maxAcquisitionRevision != Long.MAX_VALUE
-                            && next.getDeleteRange().getRangeEnd().isEmpty()) {
-                        checkAcquisitionRevision(state, next.getDeleteRange().getKey(), maxAcquisitionRevision);
-                    }
+                    acquisitionLimit.checkDeletion(state, next.getDeleteRange());
                     yield new RangeDeletion(state.keys, next.getDeleteRange(), limit).mapResult(result::setDeleteRange);
                 }
                 case TXN -> nestedBranches.remove().mapResult(result::setTxn);
@@ -198,21 +196,38 @@ final class Transaction implements ResumableTask<TxnResponse> {
         };
     }
 
-    /** @throws RequestException if {@code key} is a lock that was acquired after {@code maxRevision} */
-    static void checkAcquisitionRevision(NamespaceState state, ByteString key, long maxRevision) {
-        byte[] record = state.keys.tree.get(key.toByteArray());
-        if (record != null && computeAcquisitionRevision(state, record) > maxRevision) {
-            throw new RequestException(
-                    FailureCode.FENCED,
-                    "the command deletes a lock that was acquired after max_acquisition_revision=" + maxRevision);
+    /** Visits the operations of all branches of {@code request}, nested ones included. */
+    static void forEachOperation(TxnRequest request, Consumer<TxnOperation> action) {
+        for (List<TxnOperation> operations : List.of(request.getSuccessList(), request.getFailureList())) {
+            for (TxnOperation operation : operations) {
+                if (operation.hasTxn()) {
+                    forEachOperation(operation.getTxn(), action);
+                } else {
+                    action.accept(operation);
+                }
+            }
         }
     }
 
-    /** A session records only its last reacquisition, which may be that of another key. */
-    private static long computeAcquisitionRevision(NamespaceState state, byte[] record) {
-        if (!LockKeys.isLock(record)) {
-            return 0;
+    /**
+     * Call this between the execution and the commit of a transaction, for each put in any of its branches. If {@code key} now
+     * has {@code sessionId}, the client may conclude that it holds that lock, whichever branch has run.
+     */
+    static void recordAcquisition(NamespaceState state, ByteString key, long sessionId) {
+        byte[] record = sessionId != 0 && state.hasFeatureLevel(3) ? state.keys.tree.get(key.toByteArray()) : null;
+        if (record == null || Records.getSessionId(record) != sessionId) {
+            return;
         }
+        Session session = state.sessions.getSession(sessionId, 0);
+        if (Records.getModRevision(record) <= state.keys.getRevision()) {
+            session.confirmationNumber = ++state.sessions.lastConfirmationNumber;
+        } else if (Records.getCreateRevision(record) <= state.keys.getRevision()) {
+            session.reacquisitionRevision = Records.getModRevision(record);
+        }
+    }
+
+    /** For an ephemeral {@code record}. A session records only its last reacquisition, which may be that of another key. */
+    static long computeAcquisitionRevision(NamespaceState state, byte[] record) {
         Session session = state.sessions.findSession(Records.getSessionId(record), 0);
         long reacquisitionRevision = session == null ? Long.MAX_VALUE : session.reacquisitionRevision;
         return Math.max(
@@ -226,7 +241,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
             case MOD_REVISION ->
                 Long.compare(
                         compare.getAcquisitionsOnly() && state.hasFeatureLevel(3)
-                                ? computeAcquisitionRevision(state, record)
+                                ? (LockKeys.isLock(record) ? computeAcquisitionRevision(state, record) : 0)
                                 : Records.getModRevision(record),
                         compare.getModRevision());
             case SESSION_ID -> Long.compare(Records.getSessionId(record), compare.getSessionId());

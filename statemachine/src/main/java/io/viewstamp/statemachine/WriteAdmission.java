@@ -180,7 +180,7 @@ final class WriteAdmission {
         return put.getSessionId() == 0 && estimateRecordGrowth(put, true) > 0;
     }
 
-    private static boolean containsOperation(TxnRequest txn, Predicate<TxnOperation> condition) {
+    static boolean containsOperation(TxnRequest txn, Predicate<TxnOperation> condition) {
         return Stream.concat(txn.getSuccessList().stream(), txn.getFailureList().stream())
                 .anyMatch(operation -> operation.hasTxn()
                         ? containsOperation(operation.getTxn(), condition)

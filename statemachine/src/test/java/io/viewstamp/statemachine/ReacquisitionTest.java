@@ -13,12 +13,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReacquisitionTest {
     @Test
@@ -65,10 +71,10 @@ class ReacquisitionTest {
         long sessionId = group.openSession(60_000);
         String key = "lock/" + Long.toHexString(sessionId);
         acquireLock(group, key, sessionId);
-        long acquisitionRevision = acquireLock(group, key, sessionId);
         for (int index = 0; index < 5000; index++) {
             group.execute(putEphemeral("data" + index, "", sessionId));
         }
+        long acquisitionRevision = acquireLock(group, key, sessionId);
         long revision =
                 group.execute(putEphemeral(key, "proclaimed", sessionId)).getRevision();
 
@@ -84,6 +90,71 @@ class ReacquisitionTest {
         group.execute(revokeSession(sessionId).setMaxAcquisitionRevision(acquisitionRevision));
         assertThat(countKeys(group)).isZero();
         assertThat(group.hasSession(sessionId)).isFalse();
+    }
+
+    /** A compare-and-set has its own execution path, which a nested one does not take. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void transactionWithAPutOfALeasedKeyIsAnAcquisition(boolean isNested, boolean isPutExecuted) throws IOException {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
+        TxnRequest.Builder txn =
+                executeAll(putEphemeral("key", "value", sessionId)).getTxnBuilder();
+        txn.addComparesBuilder().setKey(toBytes("key")).setModRevision(isPutExecuted ? revision : 0);
+        txn.addFailureBuilder().setRange(selectRange("key", ""));
+        group.execute(Command.newBuilder()
+                .setTxn(
+                        isNested
+                                ? TxnRequest.newBuilder()
+                                        .addSuccess(TxnOperation.newBuilder().setTxn(txn))
+                                : txn));
+        assertThat(group.getRevision()).isEqualTo(isPutExecuted ? revision + 1 : revision);
+        group.restoreBackup();
+        group.swapPrimary();
+
+        long confirmationNumber = 0;
+        for (Command.Builder release :
+                List.of(revokeSession(sessionId), delete("key", ""), executeAll(delete("key", "")))) {
+            Failure failure = group.call(write(release.setMaxAcquisitionRevision(revision)))
+                    .getFailure();
+            assertThat(failure.getCode()).isEqualTo(FailureCode.FENCED);
+            confirmationNumber = failure.getLastConfirmationNumber();
+        }
+
+        group.execute(delete("key", "")
+                .setMaxAcquisitionRevision(group.getRevision())
+                .setMaxConfirmationNumber(confirmationNumber));
+        assertThat(countKeys(group)).isZero();
+    }
+
+    @Test
+    void delayRefusesOnlyConflictingAcquisitionsForAtMostTwoSeconds() {
+        TestGroup group = TestGroup.createActive();
+        long holderId = group.openSession(60_000);
+        long otherId = group.openSession(60_000);
+        long clientId = group.execute(Requests.registerClient()).getClientId();
+        Request.Builder acquisition =
+                Requests.writeNumbered(clientId, 1, 1, executeAll(putEphemeral("key", "", holderId)));
+        Response firstResult = group.call(acquisition);
+        assertThat(group.getFailureCode(
+                        delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(-1)))
+                .isEqualTo(FailureCode.FENCED);
+
+        List<Command.Builder> conflicts = List.of(
+                putEphemeral("second", "", holderId),
+                executeAll(putEphemeral("key", "", holderId)),
+                putEphemeral("key", "", otherId));
+        for (Command.Builder conflict : conflicts) {
+            assertThat(group.call(write(conflict)).getFailure()).isEqualTo(AcquisitionDelays.REFUSAL);
+        }
+        assertThat(group.call(acquisition)).isEqualTo(firstResult);
+        assertThat(group.tryRenew(holderId)).isTrue();
+        group.execute(putEphemeral("key", "overwritten", holderId));
+        group.execute(putEphemeral("third", "", otherId));
+
+        group.advanceTime(2000);
+        conflicts.forEach(group::execute);
     }
 
     /** A member of 0.2.0 ignores the limit, so at its level every member must. */

@@ -4,6 +4,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ClientCall;
@@ -17,6 +18,7 @@ import io.viewstamp.client.Transaction;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.StatusRequest;
@@ -34,11 +36,14 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -598,17 +603,22 @@ class EtcdFaultTest {
                 .allMatch(Etcd.ResponseOp::hasRange);
     }
 
-    @Test
-    @ExpectedFailure("a pending etcd release deletes a key that a transaction of an unknown form has only read since")
-    void invertedAcquisitionOutlastsAPendingRelease() {
+    @ParameterizedTest
+    @CsvSource({"lock/%x, false", "lock/%x, true", "name-lock, false", "/locks/name, true", "jobs/12, false"})
+    void invertedAcquisitionOutlastsAPendingRelease(String keyFormat, boolean isNested) {
         long lease = client.grantLease(600);
-        ByteString key = copyFromUtf8("lock/" + Long.toHexString(lease));
+        ByteString key = copyFromUtf8(keyFormat.formatted(lease));
         Etcd.TxnRequest recipe = createAcquisition(key, lease);
-        Etcd.TxnRequest acquisition = Etcd.TxnRequest.newBuilder()
+        Etcd.TxnRequest inverted = Etcd.TxnRequest.newBuilder()
                 .addCompare(recipe.getCompare(0).toBuilder().setResult(Etcd.Compare.Result.GREATER))
                 .addAllSuccess(recipe.getFailureList())
                 .addAllFailure(recipe.getSuccessList())
                 .build();
+        Etcd.TxnRequest acquisition = isNested
+                ? Etcd.TxnRequest.newBuilder()
+                        .addSuccess(Etcd.RequestOp.newBuilder().setTxn(inverted))
+                        .build()
+                : inverted;
         client.call(EtcdMethods.TXN, acquisition);
 
         acquireDuringUnlock(acquisition, key);
@@ -616,8 +626,33 @@ class EtcdFaultTest {
         assertThat(keys.get(key)).isPresent();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"name-lock", "jobs/12", "jobs/123456789abc"})
+    void pendingDeletionKeepsALaterLockOfAnyName(String name) {
+        ByteString key = copyFromUtf8(name);
+        Etcd.DeleteRangeRequest deletion =
+                Etcd.DeleteRangeRequest.newBuilder().setKey(key).build();
+        Etcd.TxnRequest txn = Etcd.TxnRequest.newBuilder()
+                .addSuccess(Etcd.RequestOp.newBuilder().setDeleteRange(deletion))
+                .build();
+        Runnable acquire = () -> {
+            keys.delete(key);
+            client.call(EtcdMethods.TXN, createAcquisition(key, client.grantLease(600)));
+        };
+        List<Consumer<EtcdClient>> releases = List.of(
+                caller -> caller.call(EtcdMethods.DELETE_RANGE, deletion), caller -> caller.call(EtcdMethods.TXN, txn));
+
+        for (Consumer<EtcdClient> release : releases) {
+            acquire.run();
+            runReleaseWithActions(release, List.of(acquire, acquire));
+            assertThat(keys.get(key)).isPresent();
+
+            release.accept(client);
+            assertThat(keys.get(key)).isEmpty();
+        }
+    }
+
     @Test
-    @ExpectedFailure("a pending LeaseRevoke deletes a later lock whose key has no known form")
     void pendingRevocationKeepsALaterLockOfAnyName() {
         long lease = client.grantLease(600);
         ByteString key = copyFromUtf8("name-lock");
@@ -632,21 +667,50 @@ class EtcdFaultTest {
     }
 
     @Test
-    @ExpectedFailure("an etcd transaction that deletes a lock fails while other leases keep acquiring that key")
     void transactionDeletesALockThatOtherLeasesKeepAcquiring() {
         ByteString key = copyFromUtf8("/locks/0");
         Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
         for (int index = 0; index < 100; index++) {
             txn.addSuccessBuilder().getDeleteRangeBuilder().setKey(copyFromUtf8("/locks/" + index));
         }
-        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+        CompletableFuture<?> lastAcquisition = runReleaseAmongAcquisitions(
+                caller -> assertThatCode(() -> caller.call(EtcdMethods.TXN, txn.build()))
+                        .doesNotThrowAnyException(),
+                () -> {
                     keys.delete(key);
-                    client.call(EtcdMethods.TXN, createAcquisition(key, client.grantLease(600)));
+                    return createAcquisition(key, client.grantLease(600));
+                });
+
+        assertThatCode(lastAcquisition::join).doesNotThrowAnyException();
+    }
+
+    /**
+     * Acquires a lock before each PING of {@code release}. The native API reports a delay at once, so the PING need not wait for
+     * its end. Returns the etcd call that repeats the last delayed acquisition.
+     */
+    private CompletableFuture<?> runReleaseAmongAcquisitions(
+            Consumer<EtcdClient> release, Supplier<Etcd.TxnRequest> acquisitions) {
+        Deque<CompletableFuture<?>> delayedCalls = new ConcurrentLinkedDeque<>();
+        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
+                    Etcd.TxnRequest acquisition = acquisitions.get();
+                    Etcd.PutRequest put = acquisition.getSuccess(0).getPut();
+                    Command.Builder command = Command.newBuilder();
+                    command.getPutBuilder()
+                            .setKey(put.getKey())
+                            .setSessionId(put.getLease())
+                            .setReacquiresLock(true);
+                    if (catchThrowable(keys.getRaw().execute(command.build(), 0)::join) != null) {
+                        delayedCalls.add(client.callAsync(EtcdMethods.TXN, acquisition));
+                    }
                     return true;
                 });
                 EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
-            assertThatCode(() -> distant.call(EtcdMethods.TXN, txn.build())).doesNotThrowAnyException();
+            release.accept(distant);
         }
+        assertThat(delayedCalls)
+                .as("the acquisitions that were not acknowledged before the release")
+                .isNotEmpty();
+        return delayedCalls.getLast();
     }
 
     private void acquireDuringUnlock(Etcd.TxnRequest acquisition, ByteString key) {
@@ -716,21 +780,19 @@ class EtcdFaultTest {
 
     @Test
     void leaseThatKeepsAcquiringLocksCanBeRevoked() {
-        Etcd.LockRequest lock = createLockRequest();
-        try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
-                    client.call(EtcdMethods.LOCK, lock);
-                    return true;
-                });
-                EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
-            distant.call(
-                    EtcdMethods.LEASE_REVOKE,
-                    Etcd.LeaseId.newBuilder().setId(lock.getLease()).build());
-        }
+        long lease = client.grantLease(600);
+
+        CompletableFuture<?> lastAcquisition = runReleaseAmongAcquisitions(
+                caller -> caller.call(
+                        EtcdMethods.LEASE_REVOKE,
+                        Etcd.LeaseId.newBuilder().setId(lease).build()),
+                () -> createAcquisition(copyFromUtf8("lock/" + Long.toHexString(lease)), lease));
+
+        assertThatThrownBy(lastAcquisition::join).hasMessageContaining("lease not found");
         assertThat(keys.list("lock/").entries()).isEmpty();
     }
 
     @Test
-    @ExpectedFailure("a LeaseRevoke that has conflicted with three acquisitions can release a later one")
     void pendingRevocationKeepsAnAcquisitionAfterThreeConflicts() {
         Etcd.LockRequest lock = createLockRequest();
         Etcd.LeaseId lease = Etcd.LeaseId.newBuilder().setId(lock.getLease()).build();

@@ -37,9 +37,13 @@ public final class Failures {
     public static @Nullable Failure checkRequestSize(MessageLite message) {
         int sizeBytes = message.getSerializedSize();
         if (message instanceof Command command && command.hasMaxAcquisitionRevision()) {
-            // A node adds this number to an etcd request, so it uses the reserved bytes.
-            sizeBytes =
-                    command.toBuilder().clearMaxAcquisitionRevision().build().getSerializedSize();
+            // A node adds these numbers to an etcd request, so they use the reserved bytes.
+            sizeBytes = command.toBuilder()
+                    .clearMaxAcquisitionRevision()
+                    .clearMaxConfirmationNumber()
+                    .clearAcquisitionDelayMillis()
+                    .build()
+                    .getSerializedSize();
         }
         return sizeBytes <= MAX_BODY_BYTES
                 ? null

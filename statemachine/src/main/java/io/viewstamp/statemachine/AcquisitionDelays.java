@@ -1,0 +1,123 @@
+package io.viewstamp.statemachine;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.PutRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The keys and sessions whose acquisitions the primary refuses for a short time, so that a release which keeps exceeding its
+ * {@link AcquisitionLimit} can succeed. Only the progress of that release depends on this state, which is not replicated.
+ */
+final class AcquisitionDelays {
+    private static final int MAX_DELAY_MILLIS = 2000;
+    private static final int MAX_TARGET_COUNT = 4096;
+
+    /** Has the form of a refusal by {@link GrantDelay}, after which a node repeats an etcd call. */
+    static final Failure REFUSAL = Failure.newBuilder()
+            .setCode(FailureCode.FAILED_PRECONDITION)
+            .setMessage("an etcd call is deleting the key or a key of its session, which delays puts for up to"
+                    + " acquisition_delay_millis=" + MAX_DELAY_MILLIS)
+            .setRetryDelayMillis(50)
+            .build();
+
+    /** A key is stored as its hash code, which limits the memory. A collision only delays another key. */
+    private record Target(long sessionId, int keyHashCode) {
+        static Target forSession(long sessionId) {
+            return new Target(sessionId, 0);
+        }
+
+        static Target forKey(ByteString key) {
+            return new Target(0, key.hashCode());
+        }
+    }
+
+    private final ServiceContext context;
+    private final NamespaceState state;
+    private final Map<Target, Long> deadlinesNanos = new HashMap<>();
+    private long lastAdditionNanos;
+
+    AcquisitionDelays(ServiceContext context, NamespaceState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /** Returns false if no command is delayed. */
+    boolean isActive() {
+        if (!deadlinesNanos.isEmpty()
+                && context.getNanoTime() - lastAdditionNanos >= TimeUnit.MILLISECONDS.toNanos(MAX_DELAY_MILLIS)) {
+            deadlinesNanos.clear();
+        }
+        return !deadlinesNanos.isEmpty();
+    }
+
+    /** Starts the delays that the logged {@code command} requests with acquisition_delay_millis. */
+    void addDelays(Command command) {
+        if (command.getAcquisitionDelayMillis() == 0 || !state.hasFeatureLevel(3)) {
+            return;
+        }
+        lastAdditionNanos = context.getNanoTime();
+        deadlinesNanos.values().removeIf(deadlineNanos -> deadlineNanos - lastAdditionNanos <= 0);
+        long delayMillis = Math.min(Integer.toUnsignedLong(command.getAcquisitionDelayMillis()), MAX_DELAY_MILLIS);
+        long deadlineNanos = lastAdditionNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+        if (command.hasRevokeSession()) {
+            addDelay(Target.forSession(command.getRevokeSession().getSessionId()), deadlineNanos);
+        } else if (command.hasDeleteRange()) {
+            addDeletion(command.getDeleteRange(), deadlineNanos);
+        }
+        Transaction.forEachOperation(command.getTxn(), operation -> {
+            if (operation.hasDeleteRange()) {
+                addDeletion(operation.getDeleteRange(), deadlineNanos);
+            }
+        });
+    }
+
+    /** Includes the key's session, because that records a repeated acquisition for all its keys. */
+    private void addDeletion(DeleteRangeRequest deletion, long deadlineNanos) {
+        if (deletion.getRangeEnd().isEmpty()) {
+            addDelay(Target.forKey(deletion.getKey()), deadlineNanos);
+            long sessionId = getSessionId(deletion.getKey());
+            if (sessionId != 0) {
+                addDelay(Target.forSession(sessionId), deadlineNanos);
+            }
+        }
+    }
+
+    private void addDelay(Target target, long deadlineNanos) {
+        if (deadlinesNanos.size() < MAX_TARGET_COUNT) {
+            deadlinesNanos.merge(target, deadlineNanos, (previous, next) -> next - previous > 0 ? next : previous);
+        }
+    }
+
+    private long getSessionId(ByteString key) {
+        byte[] record = state.keys.tree.get(key.toByteArray());
+        return record == null ? 0 : Records.getSessionId(record);
+    }
+
+    /** A command that requests a delay is exempt, or a transaction that deletes and puts would delay itself. */
+    boolean isCommandDelayed(Command command) {
+        if (!isActive() || command.getAcquisitionDelayMillis() != 0) {
+            return false;
+        }
+        if (command.hasPut()) {
+            PutRequest put = command.getPut();
+            return isPutDelayed(put) && (put.getReacquiresLock() || getSessionId(put.getKey()) != put.getSessionId());
+        }
+        return WriteAdmission.containsOperation(command.getTxn(), operation -> isPutDelayed(operation.getPut()));
+    }
+
+    private boolean isPutDelayed(PutRequest put) {
+        return put.getSessionId() != 0
+                && (hasDelay(Target.forSession(put.getSessionId())) || hasDelay(Target.forKey(put.getKey())));
+    }
+
+    private boolean hasDelay(Target target) {
+        Long deadlineNanos = deadlinesNanos.get(target);
+        return deadlineNanos != null && deadlineNanos - context.getNanoTime() > 0;
+    }
+}
