@@ -11,4 +11,8 @@ impostor. Its only inputs are then the CA file and a certificate that the CA has
 of the nodes can fix it: clients need a revocation list of their own, which is a new feature. Replacing the CA removes the certificate's
 validity for all clients.
 
+**Attempt with the JDK's settings.** The client validates through the JDK's PKIX trust manager, so its standard revocation check applies. With `com.sun.net.ssl.checkRevocation`,
+`ocsp.enable` and `ocsp.responderURL`, and `openssl ocsp` signing with the cluster's CA, `viewstamp status` of 0.2.0 accepted a valid node and refused the same node once it was revoked.
+The manual now gives these settings. They cannot be the default: they affect the whole JVM, and without a responder every handshake would fail.
+
 **Tests.** `UntrustedCallerTest.clientSendsNoTokenToAServerWithARevokedNodeCertificate` is expected to fail.
