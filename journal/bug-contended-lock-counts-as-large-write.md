@@ -8,6 +8,7 @@
 **Cause.** `WriteCost` measures a range of up to 256 records. For a longer one it assumes the largest record of the namespace.
 
 **Fix.** `QueueIndex` keeps a histogram of the record lengths of each long queue, and `WriteCost` takes its bound from that. It is still an upper bound, and needs no scan per acquisition.
+In one run of the tester's script, none of 600 calls of other clients failed.
 
 **Cost.** About 500 bytes per queue of at least 32 keys. A range that also has persistent keys, or those of a nested lock name, has no index and keeps the namespace's bound.
 

@@ -8,6 +8,7 @@ failed with `UNAVAILABLE` after 7 s in 8 of 8 calls.
 **Cause.** The [guard](bug-etcd-late-revocation.md) restarts the call if any lease acquires any of its keys between the read and the commit.
 
 **Fix.** After three conflicts the primary [delays the conflicting acquisitions](bug-etcd-late-release-of-any-lock.md) for the duration of a few attempts.
+In one run of the tester's script, 4 of 4 calls succeeded, after 0.1 to 0.6 s.
 
 **Rejected.** An unguarded attempt after some conflicts could be delayed, and delete a lock that was acquired after the call had failed.
 

@@ -11,6 +11,7 @@ never reached the primary's allowances for small writes, sessions and deletions.
 In one run of the tester's script, none of 135 lease and lock calls failed, and the slowest took 1.0 s. They still wait at the primary while it holds an earlier write for 500 ms.
 
 **Tests.** `KeyspaceTest.writesWithDifferentAllowancesShareNoPipeline`, which fails without the fix, and `WriteTest.refusedWriteDelaysOnlyItsOwnPipeline`.
+`EtcdPipelineTest` checks the delay and the eviction of a pipeline through the real listener.
 
 **Cost.** Up to five entries in a namespace's client table per event loop, instead of one, and a further method of `RawNamespace`.
 

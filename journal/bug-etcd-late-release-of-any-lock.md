@@ -27,4 +27,8 @@ It now attempts one before each PING. `commandThatWouldDeleteALaterAcquisitionHa
 **Cost.** The deletion of a leased key of no known form takes a further log entry, a read and a PING. A session takes 8 more bytes. During a delay, a native client's put
 with that session or of that key fails without effect. A release that conflicts in every attempt still fails after 7 s if its round trip exceeds 2 s.
 
-**Limits.** A read, or a plain Put of an existing key, is no acquisition, and a range deletion has no guard.
+## Still open
+
+A plain Put of an existing key is no acquisition (`pendingReleaseKeepsAKeyThatAPlainPutHasOverwritten`, expected to fail). It cannot be one while
+`frequentWritesOfALockKeyHoldUpNoCall` holds: that test requires a release to succeed although such a put is acknowledged during each of its PINGs, and the primary cannot tell
+whether the client has given up since. A range deletion has no guard either.

@@ -839,6 +839,28 @@ class EtcdFaultTest {
         assertThat(keys.get(key)).isPresent();
     }
 
+    @Test
+    @ExpectedFailure(
+            "a pending etcd release deletes a key that its client has only overwritten since, with a plain Put")
+    void pendingReleaseKeepsAKeyThatAPlainPutHasOverwritten() {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        Runnable writeKey = () -> client.call(
+                EtcdMethods.PUT,
+                Etcd.PutRequest.newBuilder()
+                        .setKey(key)
+                        .setLease(lock.getLease())
+                        .build());
+
+        runReleaseWithActions(
+                caller -> caller.call(
+                        EtcdMethods.UNLOCK,
+                        Etcd.UnlockRequest.newBuilder().setKey(key).build()),
+                List.of(writeKey, writeKey));
+
+        assertThat(keys.get(key)).isPresent();
+    }
+
     /** The Go client's ResumeElection sends nothing; its caller has read the leader. */
     @Test
     @ExpectedFailure("a pending etcd release deletes a key that its client has read since, and relies on")
