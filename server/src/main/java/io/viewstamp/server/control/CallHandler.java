@@ -82,6 +82,8 @@ final class CallHandler {
                 OutdatedCatalogGuard.checkForcedRecovery(context, sender, FailureCode.FAILED_PRECONDITION);
                 yield exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
             }
+            case DESCRIBE_GROUP_ID ->
+                exporter.describeCopy(call.getDescribeGroupId()).thenApply(reply::setGroupInfo);
             case DIGEST_LOG -> digestLog(call.getDigestLog()).thenApply(reply::setLogDigest);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case TRANSFER_PRIMARY -> {

@@ -10,6 +10,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RenewSessionsRequest;
@@ -126,6 +127,61 @@ class LockReplacementTest {
         assertThat(tryLock(groupId, "services/instance")).as("a plain put").isTrue();
         assertThat(cluster.callGroup(groupId, lock).getFailure().getMessage())
                 .contains("lock_delay_millis=" + expectedMillis);
+    }
+
+    @Test
+    void forcedRecoveryWaitsForALockInTheUncommittedLogOfItsSurvivor() {
+        assertThat(tryLock(createNamespaceApartFromCatalog(), "truck/%x")).isTrue();
+        long lockMillis = cluster.getNowMillis();
+        restartPrimaryAsOnlySurvivor();
+
+        long groupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        cluster.runForMillis(lockMillis + TTL_MILLIS - cluster.getNowMillis());
+        assertThat(tryLock(groupId, "truck/%x"))
+                .as("a second holder within the TTL")
+                .isFalse();
+        cluster.runForMillis(60_000);
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+    }
+
+    @Test
+    void deletionWaitsForALockInTheUncommittedLogOfItsSurvivor() {
+        assertThat(tryLock(createNamespaceApartFromCatalog(), "truck/%x")).isTrue();
+        restartPrimaryAsOnlySurvivor();
+
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
+    }
+
+    @Test
+    void forcedRecoveryKeepsAQuotaFromTheUncommittedLogOfItsSurvivor() {
+        Command.Builder setQuota = Command.newBuilder();
+        setQuota.getSetQuotaBuilder().setQuotaBytes(123_456);
+        long groupId = createNamespaceApartFromCatalog();
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, Requests.write(setQuota)));
+        restartPrimaryAsOnlySurvivor();
+
+        cluster.run("n1", Requests.forceRecovery("orders"));
+
+        assertThat(cluster.getStatus("n1", "orders").getQuotaBytes()).isEqualTo(123_456);
+    }
+
+    private long createNamespaceApartFromCatalog() {
+        cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        return cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+    }
+
+    /** A replica stores its commit number only with a later entry. */
+    private void restartPrimaryAsOnlySurvivor() {
+        cluster.getNode("n4").kill();
+        List.of("n5", "n6").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.getNode("n4").start();
+        cluster.runForMillis(10_000);
+        MemberStatus survivor = cluster.getStatus("n1", "orders").getMembers(0);
+        assertThat(survivor.getCommitNumber()).isLessThan(survivor.getOpNumber());
     }
 
     @Test

@@ -58,6 +58,9 @@ final class ForcedRecovery {
         }
     }
 
+    /** @param info includes the uncommitted entries of {@code survivor} */
+    private record Source(Optional<Survivor> survivor, NamespaceInfo info) {}
+
     ForcedRecovery(ControlContext context, NamespaceLifecycle lifecycle, GroupStarter starter) {
         this.context = context;
         this.lifecycle = lifecycle;
@@ -112,10 +115,13 @@ final class ForcedRecovery {
                 .thenCompose(survey -> {
                     // A stalled member could not store the fence.
                     survey.requireNoStall(oldGroup.members());
-                    return findSurvivor(oldGroup, survey);
+                    return findSurvivor(oldGroup, survey)
+                            .thenCompose(survivor -> describeSurvivor(survivor, survey.getReplicas(oldGroup.groupId()))
+                                    .thenApply(info -> new Source(survivor, info)));
                 })
-                .thenCompose(survivor -> {
-                    NamespaceInfo info = survivor.map(Survivor::info).orElse(NamespaceInfo.getDefaultInstance());
+                .thenCompose(source -> {
+                    Optional<Survivor> survivor = source.survivor();
+                    NamespaceInfo info = source.info();
                     long quotaBytes = info.getQuotaBytes() > 0
                             ? info.getQuotaBytes()
                             : entry.record().getActive().getActivation().getQuotaBytes();
@@ -156,6 +162,13 @@ final class ForcedRecovery {
         return checkAbsentMembers(context, group, survey)
                 .thenCompose(_ -> SurvivingLogs.rankNodes(context.rpc(), survey.getReplicas(group.groupId())))
                 .thenApply(rankedNodes -> selectSurvivor(context, group, survey, rankedNodes));
+    }
+
+    private CompletableFuture<NamespaceInfo> describeSurvivor(
+            Optional<Survivor> survivor, Map<String, ReplicaState> replicas) {
+        return survivor.map(Survivor::node)
+                .map(node -> SurvivingLogs.describeLog(context.rpc(), node, Objects.requireNonNull(replicas.get(node))))
+                .orElseGet(() -> CompletableFuture.completedFuture(NamespaceInfo.getDefaultInstance()));
     }
 
     /** Fails if any node knows that a member without a reply in {@code survey} runs, because its log may be the best. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.api.LocalGroups;
 import io.viewstamp.server.api.LocalReports;
 import io.viewstamp.server.control.cluster.ControlContext;
@@ -13,6 +14,7 @@ import io.viewstamp.statemachine.GroupService;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -73,6 +75,23 @@ public final class KeyExporter {
         });
     }
 
+    /** Describes the state that an export would have. A repeated call shares a copy that is still being built. */
+    public CompletableFuture<NamespaceInfo> describeCopy(long groupId) {
+        // No export has its own group as the target.
+        if (!exportsByTargetId.containsKey(groupId)) {
+            startExport(ExportKeys.newBuilder()
+                    .setGroupId(groupId)
+                    .setTargetGroupId(groupId)
+                    .build());
+        }
+        Export export = Objects.requireNonNull(exportsByTargetId.get(groupId));
+        return export.state.thenApply(state -> {
+            releaseExport(groupId);
+            return state.orElseThrow(() -> createFailure("has no loaded replica of group " + groupId))
+                    .getInfo();
+        });
+    }
+
     private void startExport(ExportKeys request) {
         // A group has one recovery at a time, so an export for another target has been aborted.
         Map.copyOf(exportsByTargetId).forEach((targetId, previous) -> {
@@ -91,7 +110,7 @@ public final class KeyExporter {
         if (shortage != null) {
             throw new ControlException(
                     FailureCode.QUOTA_EXCEEDED,
-                    "forced recovery cannot copy the surviving replica: " + shortage
+                    "a deletion or forced recovery cannot copy the surviving replica: " + shortage
                             + "; delete keys of other namespaces, or restart the node with a larger -Xmx");
         }
         Export export = new Export(request.getGroupId());

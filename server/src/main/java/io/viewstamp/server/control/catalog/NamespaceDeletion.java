@@ -28,6 +28,8 @@ import io.viewstamp.server.control.status.GossipExchange;
 import io.viewstamp.server.control.status.GroupHealth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -102,7 +104,8 @@ final class NamespaceDeletion {
                         Futures.recover(
                                 serving,
                                 failure -> requireLost(group, survey -> explainRemovals(group, survey, failure))
-                                        .thenApply(survey -> getSuccessorDelayMillis(group, survey))),
+                                        .thenCompose(survey -> describeSurvivors(group, survey))
+                                        .thenApply(NamespaceInfo::getSuccessorDelayMillis)),
                         FailureCode.UNAVAILABLE,
                         "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status")
                 .thenApply(delayMillis -> checkWaitLimit(entry.namespace(), delayMillis));
@@ -121,11 +124,27 @@ final class NamespaceDeletion {
         return Empty.getDefaultInstance();
     }
 
-    private static long getSuccessorDelayMillis(GroupDescriptor group, ClusterSurvey survey) {
-        return survey.getReplicas(group.groupId()).values().stream()
-                .mapToLong(replica -> replica.getInfo().getSuccessorDelayMillis())
-                .max()
-                .orElse(0);
+    /** Returns the highest revision and successor delay of all replicas, and of the uncommitted entries of the best log. */
+    private CompletableFuture<NamespaceInfo> describeSurvivors(GroupDescriptor group, ClusterSurvey survey) {
+        Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
+        return SurvivingLogs.rankNodes(context.rpc(), replicas)
+                .thenCompose(nodes -> nodes.isEmpty()
+                        ? completedFuture(NamespaceInfo.getDefaultInstance())
+                        : SurvivingLogs.describeLog(
+                                context.rpc(),
+                                nodes.getFirst(),
+                                Objects.requireNonNull(replicas.get(nodes.getFirst()))))
+                .thenApply(best -> {
+                    NamespaceInfo.Builder info = best.toBuilder();
+                    for (ReplicaState replica : replicas.values()) {
+                        info.setRevision(
+                                Math.max(info.getRevision(), replica.getInfo().getRevision()));
+                        info.setSuccessorDelayMillis(Math.max(
+                                info.getSuccessorDelayMillis(),
+                                replica.getInfo().getSuccessorDelayMillis()));
+                    }
+                    return info.build();
+                });
     }
 
     /** Removed members may have returned behind a partition, even after a loss declaration, so the operator must decide. */
@@ -226,7 +245,7 @@ final class NamespaceDeletion {
                                 : CompletableFuture.failedFuture(failure));
         CompletableFuture<Seal> seal = Futures.recover(
                 activated.thenCompose(_ -> writeSeal(entry, group)),
-                failure -> requireLost(group, _ -> failure).thenApply(survey -> estimateSeal(entry, group, survey)));
+                failure -> requireLost(group, _ -> failure).thenCompose(survey -> estimateSeal(entry, group, survey)));
         return Futures.explainFailure(
                 seal,
                 FailureCode.OUTCOME_UNKNOWN,
@@ -237,7 +256,7 @@ final class NamespaceDeletion {
         return Futures.recover(
                 writeSeal(entry, group),
                 _ -> ClusterSurvey.collect(context, List.of(group.groupId()))
-                        .thenApply(survey -> estimateSeal(entry, group, survey)));
+                        .thenCompose(survey -> estimateSeal(entry, group, survey)));
     }
 
     /** The seal stops the group by its own log, so that no partition can leave it serving beside a successor. */
@@ -255,17 +274,15 @@ final class NamespaceDeletion {
                         .build());
     }
 
-    private Seal estimateSeal(Entry entry, GroupDescriptor group, ClusterSurvey survey) {
-        long revision = 0;
-        for (ReplicaState replica : survey.getReplicas(group.groupId()).values()) {
-            revision = Math.max(revision, replica.getInfo().getRevision());
-        }
-        return Seal.newBuilder()
-                .setRevision(lifecycle.computeStartRevision(entry, revision + ForcedRecovery.LOST_REVISION_MARGIN))
-                .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(
-                        lifecycle.limitGrantDelay(getSuccessorDelayMillis(group, survey))))
-                .setEstimated(true)
-                .build();
+    private CompletableFuture<Seal> estimateSeal(Entry entry, GroupDescriptor group, ClusterSurvey survey) {
+        return describeSurvivors(group, survey)
+                .thenApply(info -> Seal.newBuilder()
+                        .setRevision(lifecycle.computeStartRevision(
+                                entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN))
+                        .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(
+                                lifecycle.limitGrantDelay(info.getSuccessorDelayMillis())))
+                        .setEstimated(true)
+                        .build());
     }
 
     private static Seal combineSeals(Seal first, Seal second) {

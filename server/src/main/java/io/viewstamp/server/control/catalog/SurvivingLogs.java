@@ -3,6 +3,7 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.DigestLog;
 import io.viewstamp.server.control.rpc.ControlProto.DigestLogReply;
@@ -22,6 +23,8 @@ final class SurvivingLogs {
     private static final Comparator<ReplicaState> LOG_ORDER = Comparator.comparingLong(ReplicaState::getEpoch)
             .thenComparingLong(ReplicaState::getLastNormalView)
             .thenComparingLong(ReplicaState::getOpNumber);
+
+    private static final long COPY_TIMEOUT_MILLIS = 20_000;
 
     private SurvivingLogs() {}
 
@@ -47,6 +50,35 @@ final class SurvivingLogs {
                                     }
                                 }))
                 .thenApply(_ -> rankNodes(replicasByNode, matchingNodes));
+    }
+
+    /**
+     * Returns the info of {@code replica} with the revision, quota and successor delay of its whole log. Its commit number can
+     * lag acknowledged entries, above all after a restart.
+     */
+    static CompletableFuture<NamespaceInfo> describeLog(NodeRpc rpc, String node, ReplicaState replica) {
+        NamespaceInfo committed = replica.getInfo();
+        if (replica.getOpNumber() <= replica.getCommitNumber()) {
+            return CompletableFuture.completedFuture(committed);
+        }
+        CompletableFuture<NamespaceInfo> info = rpc.call(
+                        node, Call.newBuilder().setDescribeGroupId(replica.getGroupId()), COPY_TIMEOUT_MILLIS)
+                .thenApply(reply -> {
+                    NamespaceInfo latest = reply.getGroupInfo();
+                    // The holder of a lock that only an uncommitted entry ends may still rely on it.
+                    return committed.toBuilder()
+                            .setRevision(Math.max(committed.getRevision(), latest.getRevision()))
+                            .setQuotaBytes(latest.getQuotaBytes())
+                            .setSuccessorDelayMillis(
+                                    Math.max(committed.getSuccessorDelayMillis(), latest.getSuccessorDelayMillis()))
+                            .build();
+                });
+        // A release up to 0.2.0 refuses the call.
+        return Futures.recover(
+                info,
+                failure -> failure.getCode() == FailureCode.INVALID_ARGUMENT
+                        ? CompletableFuture.completedFuture(committed)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Uses only the proofs that follow from the logs' positions. */
