@@ -28,9 +28,7 @@ linearizable read that finds the group active, with nothing pending, proves that
 and answers nothing, unless one of its members kept running behind the partition, which is outside the fault model
 (`ForcedRecoveryTest.catalogConfirmsARestartedGroupWhileHalfOfTheNodesAreDown`, `replacedCatalogConfirmsNoReplacedGroup`).
 
-**Members of 0.2.0 do not wait.** One that is the primary serves the replaced group, because an unconfirmed backup still acknowledges its entries
-(`ForcedRecoveryTest.unconfirmedBackupKeepsAPrimaryOfAnEarlierReleaseFromServingAReplacedGroup` is expected to fail). Withholding
-them was not tried: the control plane needs replication in unconfirmed groups. An upgraded
+**Members of 0.2.0 do not wait.** So upgraded members [withhold their acknowledgements](bug-outdated-member-serves-replaced-group.md). An upgraded
 member also took the reply of such a member for a confirmation, and counted nodes of 0.2.0 toward its majority although they send no gossip
 state. It now accepts no confirmation from them, and deletes a group that their reply reports as deleted (`GroupSuspensionsTest`).
 

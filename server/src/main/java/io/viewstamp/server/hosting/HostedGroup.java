@@ -340,6 +340,10 @@ final class HostedGroup implements ReplicaHost {
 
     void tick() {
         peerLevels.tick();
+        if (!state.isRefusingClients()) {
+            // As after a broken connection, the replica makes up for lost messages without waiting for a retry timer.
+            peerLevels.pollWithheldRecipients().forEach(this::onPeerConnected);
+        }
         requests.tick();
         state.getOutageMeter()
                 .tick(
@@ -529,6 +533,9 @@ final class HostedGroup implements ReplicaHost {
     @Override
     public void send(String node, Envelope envelope) {
         contacts.add(node);
+        if (state.isRefusingClients() && peerLevels.tryWithholdMessage(node, envelope.message())) {
+            return;
+        }
         context.transport().sendReplicationMessage(loop, node, groupId, envelope);
     }
 

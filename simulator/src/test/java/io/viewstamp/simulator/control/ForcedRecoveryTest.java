@@ -92,23 +92,55 @@ class ForcedRecoveryTest {
                 .isEqualTo(FailureCode.UNAVAILABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2"})
+    void unconfirmedBackupKeepsAPrimaryOfAnEarlierReleaseFromServingAReplacedGroup(String outdatedNode) {
+        assertRefusalByOutdatedMembers(List.of(outdatedNode));
+    }
+
     @Test
     @ExpectedFailure(
-            "A member of 0.2.0 or earlier serves its replaced group if it becomes the primary behind a partition")
-    void unconfirmedBackupKeepsAPrimaryOfAnEarlierReleaseFromServingAReplacedGroup() {
-        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1, NodeOptions.DEFAULT.withFeatureLevel(2));
+            "Members of 0.2.0 or earlier serve their replaced group behind a partition if they are its majority")
+    void majorityOfAnEarlierReleaseRefusesClientsOfAReplacedGroup() {
+        assertRefusalByOutdatedMembers(List.of("n1", "n2"));
+    }
+
+    private static void assertRefusalByOutdatedMembers(List<String> outdatedNodes) {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
         cluster.run("n1", Requests.move("_catalog", "n3", "n4", "n5"));
+        upgradeNodes(cluster, FeatureLevel.CURRENT, "n3", "n4", "n5");
         long groupId = createNamespaceAndKillMajority(cluster);
-        cluster.run("n3", Requests.forceRecovery("orders"));
-        assertRefusalBehindPartition(cluster, groupId, "n1", "n2");
-        String primary = cluster.getStatus("n1", "orders").getPrimary();
+        cluster.run("n3", Requests.forceRecovery("orders").setTimeoutMillis(100_000));
+        cluster.partition("n1", "n2");
+        outdatedNodes.forEach(node -> cluster.network.setInitialRelease(node, true));
 
-        cluster.getNode(primary).clearSuspension(groupId);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(1_000);
 
-        assertThat(cluster.offer(groupId, List.of(primary), Requests.put("key", "lost"))
-                        .hasFailure())
-                .as("the primary of the earlier release refuses")
-                .isTrue();
+        for (int attempt = 0; attempt < 10; attempt++) {
+            outdatedNodes.forEach(node -> cluster.getNode(node).clearSuspension(groupId));
+            cluster.runForMillis(1_000);
+            for (Request.Builder request : List.of(Requests.get("key"), Requests.put("key", "lost"))) {
+                assertThat(cluster.offer(groupId, List.of("n1", "n2"), request).hasFailure())
+                        .as("the replaced group refuses")
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void primaryOfAnEarlierReleaseServesOnceItsRestartedBackupIsConfirmed() {
+        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, "n1");
+        cluster.run("n1", Requests.transferPrimary("default", "n1"));
+        NamespaceStatus initial = cluster.getStatus("n1", "default");
+        List.of("n2", "n3").forEach(node -> cluster.getNode(node).kill());
+        CompletableFuture<Response> write =
+                cluster.send("n1", Requests.put("key", "value").setGroupId(initial.getGroupId()));
+
+        cluster.getNode("n2").start();
+
+        ScriptedCluster.requireSuccess(cluster.await(write));
+        assertThat(cluster.getStatus("n1", "default").getView()).isEqualTo(initial.getView());
     }
 
     @Test
