@@ -20,3 +20,4 @@ checks that every member counts. `slowListOfAFullNodeDelaysNoWrite` is an expect
 **Cost.** Below 90%, a list or backup fails as compacted if more than `history_bytes` is written meanwhile. Just below, that is about 5% of the heap.
 Another independent tester (a model) measured it: under 20 MB/s of overwrites, 12 of 12 backups failed at 70% and 86%, and none of 9 before the fix. Failed writes of all
 clients were judged worse than a backup that reports its failure. `listCompletesUnderLargeOverwritesIfNoMemberIsNearlyFull` is expected to fail.
+Short lists were [protected again later](bug-backup-fails-under-writes.md).

@@ -16,4 +16,4 @@ namespace now ends the shortage, also with 1.3 million small keys.
 
 **Cost.** That much more log. The allowance is finite, so other clients can use it up; it starts anew with another primary or a restart. If the log itself
 fills the disks of a majority, no deletion can be stored, and the operator must free space. The group then served again within 6 s.
-`MemoryPressureTest.deletionFreesAnOvercommittedGroupAfterManyDeletionsOfAbsentKeys`, an expected failure, shows the exhausted allowance.
+The allowance was [divided later](bug-deletion-allowance-is-exhausted.md).

@@ -44,6 +44,9 @@ final class KeyStore {
     /** The stored bytes before the first pending change. */
     private long committedStoredBytes;
 
+    /** The heap of the records before the first pending change. */
+    private long committedHeapBytes;
+
     private long heapBytes;
     private int ephemeralKeyCount;
     private int pendingChangeCount;
@@ -90,8 +93,15 @@ final class KeyStore {
         return pendingChangeCount == 0 ? storedBytes : committedStoredBytes;
     }
 
+    /** Includes what pending changes have freed, because a rollback needs it again. */
     long getHeapBytes() {
-        return heapBytes;
+        return pendingChangeCount == 0 ? heapBytes : Math.max(heapBytes, committedHeapBytes);
+    }
+
+    /** Returns the heap of the history, less that of the pending deletions which {@link #getHeapBytes} includes. */
+    long getHistoryHeapBytes() {
+        long pendingBytes = history.getBytesFrom(getCommittedChangeCount());
+        return history.getBytesFrom(0) - Math.min(pendingBytes, getHeapBytes() - heapBytes);
     }
 
     void setRevisions(long revision, long compactRevision) {
@@ -149,6 +159,7 @@ final class KeyStore {
 
     private void addPendingChange(byte[] replaced, boolean isDeletion, boolean isShared) {
         committedStoredBytes = getCommittedStoredBytes();
+        committedHeapBytes = pendingChangeCount == 0 ? heapBytes : committedHeapBytes;
         history.append(revision + 1, replaced, isDeletion, isShared);
         pendingChangeCount++;
     }

@@ -294,7 +294,7 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public long getHistoryBytes() {
-        return state.keys.history.getBytesFrom(0);
+        return state.keys.getHistoryHeapBytes();
     }
 
     @Override

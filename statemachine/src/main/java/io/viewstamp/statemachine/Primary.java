@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves writes and sessions for one period as primary, and owns the timers that append entries. A response comes from
@@ -108,7 +109,8 @@ final class Primary {
                 && admission.hasRoomForKey(put.write())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
-            if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode(), caller.isNode())) {
+            if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode())
+                    && !tryChargeDeletion(cost, caller.isNode() ? DeletionStep.NODE_WRITE : null)) {
                 return false;
             }
             checkSubmitted(log.submit(put, caller));
@@ -139,10 +141,8 @@ final class Primary {
         }
         WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
         Command admitted = entry.getWrite().getCommand();
-        if (!tryChargeWrite(
-                cost,
-                WriteAdmission.isEssential(admitted) || caller.isNode(),
-                WriteAdmission.isNeededForDeletion(admitted, caller))) {
+        if (!tryChargeWrite(cost, WriteAdmission.isEssential(admitted) || caller.isNode())
+                && !tryChargeDeletion(cost, admission.findDeletionStep(admitted, caller))) {
             return false;
         }
         checkSubmitted(log.submit(entry.build(), decoded, caller));
@@ -167,10 +167,12 @@ final class Primary {
         }
     }
 
-    private boolean tryChargeWrite(WriteCost cost, boolean isEssential, boolean isNeededForDeletion) {
-        return backlog.hasRoom(cost)
-                && (context.tryChargeWrite(cost.getBytes(), isEssential)
-                        || (isNeededForDeletion && context.tryChargeDeletion(cost.getBytes())));
+    private boolean tryChargeWrite(WriteCost cost, boolean isEssential) {
+        return backlog.hasRoom(cost) && context.tryChargeWrite(cost.getBytes(), isEssential);
+    }
+
+    private boolean tryChargeDeletion(WriteCost cost, @Nullable DeletionStep step) {
+        return step != null && backlog.hasRoom(cost) && context.tryChargeDeletion(step, cost.getBytes());
     }
 
     private void countRevocation(Command command, int increment) {

@@ -83,7 +83,7 @@ public interface ServiceContext {
     }
 
     /** Charges a deletion that {@link #tryChargeWrite} has refused to the allowance of members that lack disk space. */
-    default boolean tryChargeDeletion(long costBytes) {
+    default boolean tryChargeDeletion(DeletionStep step, long costBytes) {
         return false;
     }
 

@@ -2,6 +2,8 @@ package io.viewstamp.statemachine;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CompactRequest;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.JoinShardSetRequest;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteAdmission {
     /** Ephemeral keys up to this size count as an election, because etcd's locks and elections consist of them. */
     private static final int MAX_LOCK_BYTES = 2048;
+
+    private static final int MIN_LARGE_DELETION_BYTES = 16 * 1024;
 
     /** Fails on every release, and is stored as the result of its request number. */
     static final Command FAILING_COMMAND = Command.newBuilder()
@@ -111,17 +115,39 @@ final class WriteAdmission {
         };
     }
 
-    /** Returns true for a deletion of keys, for the registration that precedes it, and for what a node writes to delete a namespace. */
-    static boolean isNeededForDeletion(Command command, Caller caller) {
+    /** Returns null unless {@code command} is needed to delete keys or a namespace. */
+    @Nullable
+    DeletionStep findDeletionStep(Command command, Caller caller) {
+        if (caller.isNode()) {
+            return command.hasImportKeys() ? null : DeletionStep.NODE_WRITE;
+        }
         return switch (command.getBodyCase()) {
-            case DELETE_RANGE, REGISTER_CLIENT -> true;
-            case TXN ->
-                caller.isNode()
-                        || (containsOperation(command.getTxn(), TxnOperation::hasDeleteRange)
-                                && !containsOperation(command.getTxn(), TxnOperation::hasPut));
-            case IMPORT_KEYS -> false;
-            default -> caller.isNode();
+            case REGISTER_CLIENT -> DeletionStep.CLIENT_REGISTRATION;
+            case DELETE_RANGE ->
+                isLargeDeletion(command.getDeleteRange()) ? DeletionStep.LARGE_DELETION : DeletionStep.SMALL_DELETION;
+            case TXN -> findDeletionStep(command.getTxn());
+            default -> null;
         };
+    }
+
+    private @Nullable DeletionStep findDeletionStep(TxnRequest txn) {
+        if (!containsOperation(txn, TxnOperation::hasDeleteRange) || containsOperation(txn, TxnOperation::hasPut)) {
+            return null;
+        }
+        boolean isLarge = txn.getComparesList().stream().allMatch(Compare::getIsGuard)
+                && txn.getSuccessList().stream()
+                        .anyMatch(
+                                operation -> operation.hasDeleteRange() && isLargeDeletion(operation.getDeleteRange()));
+        return isLarge ? DeletionStep.LARGE_DELETION : DeletionStep.SMALL_DELETION;
+    }
+
+    private boolean isLargeDeletion(DeleteRangeRequest deletion) {
+        long[] freedBytes = {0};
+        state.keys.tree.scan(KeyRange.of(deletion.getKey(), deletion.getRangeEnd()), false, record -> {
+            freedBytes[0] += HeapSizes.estimateRecord(record);
+            return freedBytes[0] < MIN_LARGE_DELETION_BYTES;
+        });
+        return freedBytes[0] >= MIN_LARGE_DELETION_BYTES;
     }
 
     /** Returns true if {@code write} certainly fits, so that it needs no {@link #admitWrite}. */

@@ -209,6 +209,24 @@ class HeapAccountingTest {
     }
 
     @Test
+    void deletionFreesNoStateWhileItCanBeRolledBack() {
+        KeyStore keys = new KeyStore();
+        byte[] key = {1};
+        keys.put(key, null, Requests.toBytes("x".repeat(1000)), 0);
+        keys.commit(false);
+        long heapBytes = keys.getHeapBytes();
+        long historyBytes = keys.getHistoryHeapBytes();
+
+        keys.delete(keys.tree.get(key));
+        assertThat(keys.getHeapBytes()).isEqualTo(heapBytes);
+        assertThat(keys.getHistoryHeapBytes()).isEqualTo(historyBytes);
+
+        keys.commit(false);
+        assertThat(keys.getHeapBytes()).isZero();
+        assertThat(keys.getHistoryHeapBytes()).isGreaterThan(historyBytes + 1000);
+    }
+
+    @Test
     void shrinkingPutsDuringACheckpointCopyNoRecord() throws IOException {
         TestGroup group = TestGroup.createActive();
         long emptyBytes = measureHeapBytes();

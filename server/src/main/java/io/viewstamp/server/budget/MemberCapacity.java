@@ -2,6 +2,9 @@ package io.viewstamp.server.budget;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.statemachine.DeletionStep;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The last report of one node, and how much of its window the local primaries have used. Thread-safe. */
@@ -19,17 +22,17 @@ public final class MemberCapacity {
     /** Small writes may add this much to each window, so that a bulk load does not starve them. */
     private static final long ALLOWANCE_BYTES = 80 * 1024;
 
-    /** The total for deletions while the node is overcommitted because no checkpoint fits on its disk. */
+    /** The total for each {@link DeletionStep} while the node is overcommitted because no checkpoint fits on its disk. */
     static final long DELETION_ALLOWANCE_BYTES = 256 * 1024;
 
     private final boolean isLocal;
     private final WriteWindow window = new WriteWindow();
     private final WriteWindow allowance = new WriteWindow();
+    private final Map<DeletionStep, Long> deletionBytesByStep = new EnumMap<>(DeletionStep.class);
     private volatile CapacityReport report = UNLIMITED;
     private volatile boolean reachable = true;
     private boolean isReportUsed;
     private long firstUseNanos;
-    private long deletionBytes;
 
     MemberCapacity(boolean isLocal) {
         this.isLocal = isLocal;
@@ -52,7 +55,7 @@ public final class MemberCapacity {
         report = newReport;
         isReportUsed = false;
         if (!newReport.getPressure().getIsOvercommitted()) {
-            deletionBytes = 0;
+            deletionBytesByStep.clear();
         }
     }
 
@@ -70,14 +73,15 @@ public final class MemberCapacity {
     }
 
     /** Returns false if this node is overcommitted, unless a deletion of {@code bytes} may let its checkpoint fit on its disk. */
-    public synchronized boolean admitsDeletion(long bytes) {
+    public synchronized boolean admitsDeletion(DeletionStep step, long bytes) {
         MemoryPressure pressure = getReport().getPressure();
         return !pressure.getIsOvercommitted()
-                || (pressure.getLacksDiskSpace() && deletionBytes + bytes <= DELETION_ALLOWANCE_BYTES);
+                || (pressure.getLacksDiskSpace()
+                        && deletionBytesByStep.getOrDefault(step, 0L) + bytes <= DELETION_ALLOWANCE_BYTES);
     }
 
-    public synchronized void chargeDeletion(long bytes) {
-        deletionBytes += bytes;
+    public synchronized void chargeDeletion(DeletionStep step, long bytes) {
+        deletionBytesByStep.merge(step, bytes, Long::sum);
     }
 
     public boolean cannotFreeLog() {

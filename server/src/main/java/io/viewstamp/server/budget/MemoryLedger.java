@@ -72,7 +72,7 @@ public final class MemoryLedger {
     private volatile MemoryPlan plan;
     private volatile LogLimits logLimits = LogLimits.UNLIMITED;
     private volatile boolean cannotFreeLog;
-    private boolean lacksDiskSpace;
+    private volatile boolean lacksDiskSpace;
     private CapacityReport report;
     private long windowOpenNanos;
 
@@ -134,6 +134,18 @@ public final class MemoryLedger {
     /** Returns true unless the entries since the last update, and {@code addedBytes} of heap, may exhaust the node. */
     public boolean canReceiveEntries(long addedBytes) {
         return receivedBytes.get() < plan.getReceivableBytes(addedBytes + unmeasuredBytes);
+    }
+
+    /** Returns true if the disk is beyond its limit, or has no room for a checkpoint. */
+    public boolean isShortOfDiskSpace() {
+        return lacksDiskSpace || disk.getUsedBytes() > getDiskLimitBytes();
+    }
+
+    /** Returns true if an entry that a quorum needs fits into the heap and the free disk space, whatever the disk's limit. */
+    public boolean canReceiveEntryForQuorum(long entryBytes) {
+        return receivedBytes.get() + unmeasuredBytes < plan.getReceivableBytesForQuorum()
+                && entryBytes < disk.freeBytes() / RECEIVED_DISK_DIVISOR
+                && canStoreReceivedEntries();
     }
 
     /** Returns true if the logs are near their limit, and checkpoints lack disk space or are too slow. */

@@ -46,6 +46,9 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
     /** A written byte is in the log, the WAL's queue, a rewrite, the state, the history, and an open snapshot. */
     static final int COPY_COUNT = 6;
 
+    /** Covers the allowances for deletions, and the writes that pass before a node is known to be overcommitted. */
+    private static final long OVERCOMMITMENT_MARGIN_BYTES = 2L << 20;
+
     private long getPercent(int percent) {
         return heapBytes * percent / 100;
     }
@@ -153,8 +156,19 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
 
     /** Returns true once the writes that pass a closed window have used their margin beyond the exhaustion. */
     boolean isOvercommitted() {
-        return usage.getTotalBytes() >= getThrottleBytes() + getPercent(2 * EXHAUSTION_PERCENT)
-                || usage.logBytes() >= getPercent(MAX_LOG_PERCENT + 2 * EXHAUSTION_PERCENT);
+        return getFreeOvercommitmentBytes(0) <= 0;
+    }
+
+    /** Returns the size of the entries that would bring this node as far as a primary takes a member that its quorum needs. */
+    long getReceivableBytesForQuorum() {
+        return getFreeOvercommitmentBytes(OVERCOMMITMENT_MARGIN_BYTES);
+    }
+
+    private long getFreeOvercommitmentBytes(long marginBytes) {
+        long freeBytes = marginBytes + getThrottleBytes() + getPercent(2 * EXHAUSTION_PERCENT) - usage.getTotalBytes();
+        return Math.min(
+                Math.ceilDiv(freeBytes, COPY_COUNT),
+                marginBytes + getPercent(MAX_LOG_PERCENT + 2 * EXHAUSTION_PERCENT) - usage.logBytes());
     }
 
     /** Returns the window while checkpoints that are not decoded yet may take all the free memory. */

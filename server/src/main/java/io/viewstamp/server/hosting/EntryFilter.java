@@ -4,6 +4,7 @@ import io.viewstamp.replication.Message;
 import io.viewstamp.server.budget.MemoryLedger;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class EntryFilter {
 
     private final MemoryLedger ledger;
     private final Supplier<ToLongFunction<byte[]>> estimatorFactory;
+    private final BooleanSupplier hasQuorumOfOtherMembers;
     private long stateBytes;
 
     /** The size of the state when the node last had room for more. */
@@ -59,9 +61,13 @@ final class EntryFilter {
     private boolean wasStateReplaced;
 
     /** @param estimatorFactory see {@link io.viewstamp.statemachine.GroupService#createCostEstimator} */
-    EntryFilter(MemoryLedger ledger, Supplier<ToLongFunction<byte[]>> estimatorFactory) {
+    EntryFilter(
+            MemoryLedger ledger,
+            Supplier<ToLongFunction<byte[]>> estimatorFactory,
+            BooleanSupplier hasQuorumOfOtherMembers) {
         this.ledger = ledger;
         this.estimatorFactory = estimatorFactory;
+        this.hasQuorumOfOtherMembers = hasQuorumOfOtherMembers;
     }
 
     void tick(long currentStateBytes, boolean isLoading, long nowNanos) {
@@ -183,6 +189,14 @@ final class EntryFilter {
     /** A small message may carry a compaction, or the short suffix that a view change needs. */
     private boolean hasRoom(long entryBytes, boolean isSmallMessage, Lag lag) {
         boolean isOrdinary = entryBytes <= GroupCapacity.MAX_ORDINARY_WRITE_BYTES;
+        // A member that lacks committed entries can neither acknowledge later ones nor enter a view.
+        if (isOrdinary
+                && !wasLoading
+                && ledger.isShortOfDiskSpace()
+                && !hasQuorumOfOtherMembers.getAsBoolean()
+                && ledger.canReceiveEntryForQuorum(entryBytes)) {
+            return true;
+        }
         long addedBytes = isOrdinary ? 0 : entryBytes;
         return ((isSmallMessage && ledger.canReceiveSmallMessage())
                         || (ledger.canReceiveEntries(addedBytes)

@@ -59,7 +59,8 @@ final class GroupBudget {
         this.group = group;
         this.ledger = ledger;
         this.account = ledger.openAccount(groupId);
-        this.entryFilter = new EntryFilter(ledger, this::createCostEstimator);
+        this.entryFilter = new EntryFilter(
+                ledger, this::createCostEstimator, () -> group.getCapacity().hasQuorumOfOtherMembers());
         this.downloads = new DownloadAdmission(groupId, ledger, group::getNanoTime);
     }
 

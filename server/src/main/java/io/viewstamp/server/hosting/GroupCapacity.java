@@ -6,6 +6,7 @@ import io.viewstamp.server.budget.MemberCapacity;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.MemoryPressure;
 import io.viewstamp.server.budget.WriteWindow;
+import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.ServiceContext;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -73,14 +74,14 @@ final class GroupCapacity {
     }
 
     /** See {@link ServiceContext#tryChargeDeletion}. */
-    boolean tryChargeDeletion(long costBytes) {
+    boolean tryChargeDeletion(DeletionStep step, long costBytes) {
         if (costBytes > MAX_SMALL_WRITE_BYTES
                 || !essentialWindow.isOpen()
-                || !getMembers().stream().allMatch(member -> member.admitsDeletion(costBytes))) {
+                || !getMembers().stream().allMatch(member -> member.admitsDeletion(step, costBytes))) {
             return false;
         }
         essentialWindow.charge(costBytes);
-        members.forEach(member -> member.chargeDeletion(costBytes));
+        members.forEach(member -> member.chargeDeletion(step, costBytes));
         return true;
     }
 
@@ -117,6 +118,18 @@ final class GroupCapacity {
     private boolean isFollowingLog(String member) {
         return ledger.getMember(member).canFollowLog()
                 && (member.equals(group.getNodeName()) || group.getReplica().hasCommittedEntries(member));
+    }
+
+    /** Returns true if a majority without this node is reachable and has room for the log. Valid in any role. */
+    boolean hasQuorumOfOtherMembers() {
+        List<String> names = group.getReplica().getConfiguration().members();
+        long followingCount = names.stream()
+                .filter(name -> !name.equals(group.getNodeName()))
+                .map(ledger::getMember)
+                .filter(member -> member.canFollowLog()
+                        && !member.getReport().getPressure().getRefusesEntries())
+                .count();
+        return followingCount > names.size() / 2;
     }
 
     /** Returns the members that could serve writes in place of a primary that cannot free its log. */

@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.NamespaceService;
@@ -183,8 +184,8 @@ final class HostedState implements ServiceContext {
     }
 
     @Override
-    public boolean tryChargeDeletion(long costBytes) {
-        return group.getCapacity().tryChargeDeletion(costBytes);
+    public boolean tryChargeDeletion(DeletionStep step, long costBytes) {
+        return group.getCapacity().tryChargeDeletion(step, costBytes);
     }
 
     @Override

@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
  * Lets a paged list or a backup finish on a nearly full node, which keeps little history: once the list needs half of the group's
  * limit, the primary slows the writes and compacts nothing that the list needs. A slow list loses this protection, because
  * a reader must not delay writes without a bound.
+ *
+ * <p>While no member is nearly full, writes have priority: the list may exceed the limit for a few seconds, in which they
+ * keep a far higher rate.
  */
 final class ListingThrottle {
     /** The time in which the second half of the limit may be written. */
@@ -19,24 +22,41 @@ final class ListingThrottle {
 
     private static final int EXCESS_WINDOW_DIVISOR = 4;
 
+    /** The duration of the protection while no member is nearly full. */
+    private static final long SHORT_GRACE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** Between two short protections, so that successive lists do not slow the writes without a bound. */
+    private static final long SHORT_GRACE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private long throttlingRevision = HistoryPins.NO_REVISION;
     private long deadlineNanos;
     private boolean isProtecting;
     private long limitBytes;
     private long listedBytes;
 
+    // Of the protection while no member is nearly full.
+    private long shortGraceRevision = HistoryPins.NO_REVISION;
+    private long shortGraceDeadlineNanos;
+    private long lastShortGraceNanos;
+    private boolean isInShortGrace;
+
     /**
      * @param historyLimitBytes what the group may keep for its readers at present
-     * @param hasNearlyFullMember if false, no write waits, and a list beyond {@code historyLimitBytes} ends as compacted
+     * @param hasNearlyFullMember if false, a list is protected only for {@link #SHORT_GRACE_NANOS}
      */
     void update(GroupService service, long historyLimitBytes, boolean hasNearlyFullMember, long nowNanos) {
         limitBytes = historyLimitBytes;
         listedBytes = service.getListedHistoryBytes();
         isProtecting = false;
-        if (!hasNearlyFullMember || listedBytes <= limitBytes / 2) {
+        isInShortGrace = false;
+        if (listedBytes <= limitBytes / 2) {
             return;
         }
         long revision = service.getHistoryPins().getOldestListingRevision();
+        if (!hasNearlyFullMember) {
+            updateShortGrace(revision, nowNanos);
+            return;
+        }
         if (revision != throttlingRevision) {
             throttlingRevision = revision;
             deadlineNanos = nowNanos
@@ -48,13 +68,38 @@ final class ListingThrottle {
                 && (listedBytes - GroupCapacity.MAX_ORDINARY_WRITE_BYTES) / 2 <= limitBytes;
     }
 
+    private void updateShortGrace(long revision, long nowNanos) {
+        // A compaction leaves seven eighths of the limit.
+        if (listedBytes <= limitBytes - limitBytes / 8) {
+            return;
+        }
+        if (shortGraceRevision == HistoryPins.NO_REVISION
+                || (revision != shortGraceRevision && nowNanos - lastShortGraceNanos >= SHORT_GRACE_INTERVAL_NANOS)) {
+            shortGraceDeadlineNanos = nowNanos + SHORT_GRACE_NANOS;
+        }
+        shortGraceRevision = revision;
+        isInShortGrace = nowNanos - shortGraceDeadlineNanos < 0 && listedBytes - limitBytes <= getMaxExcessBytes();
+        lastShortGraceNanos = isInShortGrace ? nowNanos : lastShortGraceNanos;
+    }
+
+    /** Returns by how much the history may exceed the limit within {@link #SHORT_GRACE_NANOS}. */
+    private long getMaxExcessBytes() {
+        return limitBytes + Math.min(limitBytes, GroupCapacity.MAX_ORDINARY_WRITE_BYTES);
+    }
+
     /** Returns {@link HistoryPins#NO_REVISION} if no list is protected. */
     long getProtectedRevision() {
+        if (isInShortGrace) {
+            return shortGraceRevision;
+        }
         return isProtecting ? throttlingRevision : HistoryPins.NO_REVISION;
     }
 
     /** Returns the maximum value if no list is protected. */
     long getWindowBytes() {
+        if (isInShortGrace) {
+            return 1 + getMaxExcessBytes() / (SHORT_GRACE_NANOS / MemoryLedger.UPDATE_INTERVAL_NANOS);
+        }
         long windowBytes = limitBytes / 2 / (GRACE_NANOS / MemoryLedger.UPDATE_INTERVAL_NANOS);
         return isProtecting ? 1 + windowBytes / (listedBytes > limitBytes ? EXCESS_WINDOW_DIVISOR : 1) : Long.MAX_VALUE;
     }

@@ -3,6 +3,7 @@ package io.viewstamp.server.budget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.viewstamp.statemachine.DeletionStep;
 import java.lang.ref.Reference;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,20 +63,20 @@ class MemoryLedgerTest {
     void overcommittedNodeAdmitsLimitedDeletionsOnlyIfItLacksDiskSpace() {
         MemberCapacity member = ledger.getMember("n1");
         reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(1)).isFalse();
+        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, 1)).isFalse();
 
         ledger.openAccount(1).setLacksDiskSpace(true);
         reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(MemberCapacity.DELETION_ALLOWANCE_BYTES))
+        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, MemberCapacity.DELETION_ALLOWANCE_BYTES))
                 .isTrue();
 
-        member.chargeDeletion(MemberCapacity.DELETION_ALLOWANCE_BYTES);
+        member.chargeDeletion(DeletionStep.SMALL_DELETION, MemberCapacity.DELETION_ALLOWANCE_BYTES);
         reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(1)).isFalse();
+        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, 1)).isFalse();
 
         reportUsage(350, 0, 0);
         reportUsage(350, 100, 0);
-        assertThat(member.admitsDeletion(1)).isTrue();
+        assertThat(member.admitsDeletion(DeletionStep.SMALL_DELETION, 1)).isTrue();
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.viewstamp.simulator.failures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
@@ -312,9 +311,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
-    @ExpectedFailure("A backup beyond its disk limit also refuses the entries that a view change needs")
     void overcommittedGroupServesReadsAfterItsPrimaryFails() {
-        assumeTrue(seed == 1, "whether the view change needs refused entries depends on the seed");
         startOvercommittedClusterWithoutDiskSpace();
 
         cluster.getNode(primary).kill();
@@ -323,8 +320,62 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThatCode(() -> client.await(client.namespace.getAsync("absent"))).doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3"})
+    void deletionFreesAnOvercommittedGroupAfterAnyMemberFails(String failedNode) {
+        Command put = startOvercommittedClusterWithoutDiskSpace();
+        cluster.getNodeNames()
+                .forEach(node -> assertThat(getUsedBytes(node, "heap_bytes")).isLessThan(HEAP_BYTES * 85 / 100));
+
+        cluster.getNode(failedNode).kill();
+        cluster.runForMillis(2000);
+        ScriptedClient operator = new ScriptedClient(cluster, "operator");
+        operator.await(operator.namespace.deleteAsync(KeyRange.prefix("key")));
+        cluster.runForMillis(60_000);
+
+        client.await(client.namespace.getRaw().execute(put));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3"})
+    void groupWhoseEphemeralKeysGrewBeyondAllDiskLimitsToleratesAFailure(String failedNode) {
+        startCluster();
+        long sessionId = client.openSession().getId();
+        cluster.getNodeNames().forEach(node -> cluster.getNode(node).setDiskSpace(new DiskSpace(1L << 30, 50 << 20)));
+        cluster.runForMillis(1000);
+        IntFunction<CompletableFuture<CommandResult>> put = index -> client.namespace
+                .getRaw()
+                .execute(Command.newBuilder()
+                        .setPut(PutRequest.newBuilder()
+                                .setKey(ByteString.copyFromUtf8("lock" + index))
+                                .setValue(ByteString.copyFromUtf8(VALUE.substring(18_500)))
+                                .setSessionId(sessionId))
+                        .build());
+        client.startCalls(500, 20, put).forEach(client::await);
+
+        cluster.getNode(failedNode).kill();
+        cluster.runForMillis(2000);
+
+        assertThatCode(() -> client.await(put.apply(500))).doesNotThrowAnyException();
+    }
+
     @Test
-    @ExpectedFailure("Deletions wait once no checkpoint fits on the disks and other clients have used their allowance")
+    @ExpectedFailure("A new client cannot delete once no checkpoint fits on the disks and 680 others have registered")
+    void deletionFreesAnOvercommittedGroupAfterManyRegistrations() {
+        startOvercommittedClusterWithoutDiskSpace();
+        for (int index = 0; index < 720; index++) {
+            ScriptedClient otherClient = new ScriptedClient(cluster, "other" + index);
+            var _ = otherClient.namespace.deleteAsync("absent");
+            cluster.runForMillis(50);
+            otherClient.client.abort();
+        }
+        ScriptedClient operator = new ScriptedClient(cluster, "operator");
+
+        assertThatCode(() -> operator.await(operator.namespace.deleteAsync(KeyRange.prefix("key"))))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void deletionFreesAnOvercommittedGroupAfterManyDeletionsOfAbsentKeys() {
         startOvercommittedClusterWithoutDiskSpace();
         ScriptedClient otherClient = new ScriptedClient(cluster, "other");
@@ -708,8 +759,22 @@ class MemoryPressureTest extends ScriptedFailureTest {
         }
     }
 
+    /** The keys take about 70% or 85% of the limit of {@code memory_bytes}, and the list takes about 2 s. */
+    @ParameterizedTest
+    @CsvSource({"160, false", "200, false", "200, true"})
+    void shortListCompletesUnderLargeOverwritesIfNoMemberIsNearlyFull(int keyCount, boolean readsFromBackup) {
+        startCluster(LIMITS);
+        client.put("large", VALUE);
+        putValues("key", keyCount);
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+        reader.disconnectFrom(readsFromBackup ? List.of(primary) : backups, 60_000);
+        reader.getValue("key0");
+
+        assertThat(listUnderOverwrites(reader, 25, 300, VALUE)).isGreaterThan(25);
+    }
+
     @Test
-    @ExpectedFailure("While no member is 90% full, a list ends as compacted once the writes exceed history_bytes")
+    @ExpectedFailure("While no member is 90% full, a list ends as compacted 4 s after the writes near history_bytes")
     void listCompletesUnderLargeOverwritesIfNoMemberIsNearlyFull() {
         startCluster(LIMITS);
         client.put("large", VALUE.repeat(3));
