@@ -478,6 +478,47 @@ class LockReplacementTest {
         assertThat(cluster.getNowMillis() - commitMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2"})
+    void deletionOfANamespaceWithSessionsIsRefusedWhileNoMemberIsUpgraded(String upgradedNode) {
+        long groupId = createNamespaceDuringUpgrade(upgradedNode);
+        ttlMillis = 10_000;
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+
+        assertThat(cluster.runExpectingFailure(
+                        upgradedNode, Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("upgrade");
+
+        cluster.runForMillis(2 * ttlMillis);
+        cluster.run(upgradedNode, Requests.delete("orders"));
+    }
+
+    @Test
+    void deletionUnderAnOutdatedPrimaryWaitsUntilAnUpgradedMemberHasExecutedTheSeal() {
+        long groupId = createNamespaceDuringUpgrade("n1", "n6");
+        ttlMillis = 10_000;
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+        List.of("n4", "n5").forEach(node -> cluster.network.blockLink(node, "n6", 40 * Scheduler.SECOND));
+
+        assertThat(measureDeletionMillis()).isGreaterThan(40_000);
+    }
+
+    /** The primary of the catalog is n1, and that of the namespace n4. */
+    private long createNamespaceDuringUpgrade(String... upgradedNodes) {
+        cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(2));
+        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
+        for (String node : upgradedNodes) {
+            cluster.getNode(node).setFeatureLevel(FeatureLevel.CURRENT);
+            cluster.getNode(node).kill();
+            cluster.getNode(node).start();
+            cluster.runForMillis(3_000);
+        }
+        cluster.run("n1", Requests.transferPrimary("_catalog", "n1"));
+        return cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+    }
+
     @Test
     void restoreOfADeletedNamespaceUnderAnotherNameDoesNotWait() {
         cluster.run("n1", Requests.delete("default"));

@@ -173,7 +173,7 @@ public final class CatalogClient {
             }
             CompletableFuture<Reply> reply = findPrimary(
                             context.scheduler().limitDeadline(deadlineNanos, CONTACT_TIMEOUT_MILLIS))
-                    .thenCompose(this::sendRequest);
+                    .thenCompose(primary -> checkDeletion(primary).thenCompose(_ -> sendRequest(primary)));
             return Futures.recover(
                     reply,
                     failure -> failure.getCode() == FailureCode.UNAVAILABLE
@@ -194,6 +194,16 @@ public final class CatalogClient {
                         "the catalog is not serving (" + failure.getFailure().getMessage()
                                 + "); see: viewstamp status");
             });
+        }
+
+        private CompletableFuture<?> checkDeletion(String primary) {
+            return request.hasDeleteNamespace()
+                    ? OutdatedSeals.checkForwarding(
+                            context,
+                            request.getDeleteNamespace().getNamespace(),
+                            primary,
+                            outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION)
+                    : Futures.completeEmpty();
         }
 
         private CompletableFuture<Reply> sendRequest(String node) {

@@ -99,7 +99,10 @@ final class NamespaceDeletion {
         GroupDescriptor group = lifecycle.publishActiveGroup(entry);
         CompletableFuture<Long> serving = new GroupClient(context, group)
                 .readInfo(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS))
-                .thenApply(NamespaceInfo::getSuccessorDelayMillis);
+                .thenApply(info -> {
+                    OutdatedSeals.checkConfirmable(context, group, info);
+                    return info.getSuccessorDelayMillis();
+                });
         return Futures.explainFailure(
                         Futures.recover(
                                 serving,
@@ -264,7 +267,7 @@ final class NamespaceDeletion {
         long lockDelayMillis = entry.record().getActive().getActivation().getLockDelayMillis();
         return lifecycle
                 .writeToGroup(group, Command.newBuilder().setSeal(Empty.getDefaultInstance()))
-                .thenApply(CommandResult::getNamespaceInfo)
+                .thenCompose(result -> OutdatedSeals.confirmWait(context, group, result.getNamespaceInfo()))
                 .thenApply(info -> Seal.newBuilder()
                         .setRevision(info.getRevision())
                         .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(info.getLongestGrantTtlMillis()))

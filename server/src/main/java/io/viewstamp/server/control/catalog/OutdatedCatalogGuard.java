@@ -69,7 +69,7 @@ public final class OutdatedCatalogGuard {
                 .toList();
     }
 
-    private static boolean isUpgraded(ControlContext context, String node) {
+    static boolean isUpgraded(ControlContext context, String node) {
         Member member = context.directory().findMember(node);
         return member != null && member.featureLevel() >= 3;
     }

@@ -59,7 +59,8 @@ public final class GroupClient {
         return readInfo(deadlineNanos, (_, info) -> info);
     }
 
-    private <T> CompletableFuture<T> readInfo(long deadlineNanos, BiFunction<String, NamespaceInfo, T> mapper) {
+    /** Applies {@code mapper} to the node that answered, and to its answer. */
+    public <T> CompletableFuture<T> readInfo(long deadlineNanos, BiFunction<String, NamespaceInfo, T> mapper) {
         Request.Builder request = Request.newBuilder().setGetNamespaceInfo(Empty.getDefaultInstance());
         return callWithRetries(
                 deadlineNanos,
