@@ -95,6 +95,14 @@ public final class Cluster {
         return nodeNames.stream().map(SimulatedNetwork::getAddress).toList();
     }
 
+    /** A stop that waits for witnesses can outlast the other faults, while the node's last reports remain normal. */
+    public List<String> listGracefullyRestartingNodes() {
+        return machines.stream()
+                .filter(Machine::isRestartingGracefully)
+                .map(Machine::getName)
+                .toList();
+    }
+
     List<Machine> getMachines() {
         return machines;
     }

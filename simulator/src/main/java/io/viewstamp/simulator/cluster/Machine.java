@@ -40,6 +40,7 @@ final class Machine {
     private long syncNanos;
     private long heapBytes = HEAP_BYTES;
     private long lowDiskEndNanos;
+    private boolean restartingGracefully;
 
     private record Instance(SimulatedProcess process, SimulatedNodeRuntime runtime, Node node) {}
 
@@ -65,6 +66,11 @@ final class Machine {
         return instance != null;
     }
 
+    /** Returns true from the beginning of a graceful stop until the next process starts. */
+    boolean isRestartingGracefully() {
+        return restartingGracefully;
+    }
+
     SimulatedProcess getProcess() {
         return Objects.requireNonNull(instance).process;
     }
@@ -75,6 +81,7 @@ final class Machine {
 
     void start() {
         scheduler.printTrace("start " + getName());
+        restartingGracefully = false;
         cluster.getNetwork().setPowered(getName(), true);
         SimulatedProcess process = new SimulatedProcess(scheduler, getName(), random.split());
         if (Randomness.drawPercent(random, 30)) {
@@ -214,6 +221,7 @@ final class Machine {
 
     /** Stops as on SIGTERM. {@code onStopped} runs unless another fault ends the process first. */
     void stopGracefully(boolean powerLoss, long downtimeNanos, Runnable onStopped) {
+        restartingGracefully = true;
         onCompletion(Objects.requireNonNull(instance).node.handOverAndStop(), getProcess(), _ -> {
             stop(powerLoss, downtimeNanos);
             onStopped.run();

@@ -214,6 +214,7 @@ public final class Workload {
         List<String> missing = listMissingProgress();
         missing.addAll(listMissingCreations(List.of(FINAL_NAMESPACE)));
         missing.addAll(shards.listMissingConvergence());
+        cluster.listGracefullyRestartingNodes().forEach(node -> missing.add("the graceful restart of " + node));
         if (administrator.isResuming()) {
             missing.add("the resumption of a removed node");
         }
