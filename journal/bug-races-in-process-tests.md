@@ -5,12 +5,12 @@
 | Test | Race | Now |
 |---|---|---|
 | `NodeFailureTest`, parked requests | If the primary stopped first, the survivor could become the primary and answer `OUTCOME_UNKNOWN` | A backup stops first |
-| `NodeFailureTest`, failed replica | The primary could change, or a command of its own could trigger the fault | Only the test's key triggers it; `NOT_PRIMARY` is retried |
+| `NodeFailureTest`, failed replica | The primary could change, or a command of its own could trigger the fault | Only the test's key triggers it; `NOT_PRIMARY` is retried up to four times, if the view has changed and the write was not executed |
 | `NodeFailureTest`, next primary and handover | Two look-ups could see different primaries | One look-up; the probe must also name another node |
 | `ShadedClientTest` | One stack sample misses the epoll handler while its loop runs tasks | Samples until it is seen |
 | `MonitoringTest` | Single samples of pages, and metrics of an assumed primary | Waits for the page, and asks the present primary |
 | `CommandsTest`, fields of `status` | A late node is suspect for a moment | Waits for one status with all fields |
-| `AddressChangeTest` | A late status or handshake ended the test | Every read must fail, and one must name the cluster id |
+| `AddressChangeTest` | A late handshake ended the test | Every read must fail and name the cluster id. It is repeated only if a concurrent probe measured a stall of 1 s |
 | `ResourceFailureTest`, large listing | The listing could end before the first write | Every listing must be consistent, and one must overlap a write |
 | `ShardsTest`, partitioned worker | A shell had 450 ms to release its shard | A TTL of 10 s instead of 3 s |
 | `ViewstampClusterTest`, cut-off leader | A session of 2 s could expire before the fault | 8 s |

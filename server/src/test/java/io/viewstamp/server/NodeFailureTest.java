@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Faults in a three-node cluster whose nodes have different loop counts. */
 class NodeFailureTest {
     private static final long CLUSTER_ID = 0xaaaa;
+    private static final int MAX_ATTEMPT_COUNT = 5;
     private static final int KEY_COUNT = 40;
 
     @TempDir
@@ -152,24 +153,38 @@ class NodeFailureTest {
         assertThat(cluster.get("during")).isEqualTo("2");
     }
 
-    @Test
-    void failedReplicaIsRebuiltWhileItsNodeKeepsRunning() throws IOException {
-        writeKeys();
-        TestNode node;
-        FailureCode code;
-        // The primary can change at any time.
-        do {
-            cluster.nodes.forEach(other -> other.failNextCommand.set(false));
-            node = cluster.findPrimary();
+    /** Returns the node of the failed replica. Only a view change before the write permits another attempt. */
+    private TestNode failPrimaryReplica() throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            Route route = cluster.callUntilSuccess(Request.newBuilder()
+                            .setGroupId(cluster.groupId)
+                            .setLocatePrimary(Empty.getDefaultInstance()))
+                    .getRoute();
+            TestNode node = cluster.findPrimary();
             try (WireConnection connection = WireConnection.openClient(node.port)) {
                 node.failNextCommand.set(true);
-                code = connection
+                FailureCode code = connection
                         .call(cluster.createPut(TestNode.FAILING_KEY, "1"))
                         .getFailure()
                         .getCode();
+                if (code != FailureCode.NOT_PRIMARY || attemptCount == MAX_ATTEMPT_COUNT) {
+                    assertThat(code).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+                    return node;
+                }
             }
-        } while (code == FailureCode.NOT_PRIMARY);
-        assertThat(code).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+            assertThat(node.failNextCommand.getAndSet(false))
+                    .as("the refused write was not executed")
+                    .isTrue();
+            waitUntil(
+                    node.name + " has left view " + route.getView(),
+                    () -> node.reports.get(cluster.groupId).view() > route.getView());
+        }
+    }
+
+    @Test
+    void failedReplicaIsRebuiltWhileItsNodeKeepsRunning() throws IOException {
+        writeKeys();
+        TestNode node = failPrimaryReplica();
         List<Throwable> failures = node.replicaFailures;
         waitUntil("the replica has failed", () -> !failures.isEmpty());
         assertThat(failures).singleElement().hasToString("java.lang.IllegalStateException: injected failure");

@@ -23,6 +23,9 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,13 +48,8 @@ class AddressChangeTest {
 
     private static void waitUntilNormal(LocalCluster cluster, LocalNode reportingNode) {
         Polling.waitUntil("all members to be normal", TIMEOUT, () -> {
-            List<NamespaceStatus> groups;
-            try {
-                groups = cluster.getStatus(reportingNode, StatusRequest.getDefaultInstance())
-                        .getNamespacesList();
-            } catch (UnavailableException e) {
-                return false;
-            }
+            List<NamespaceStatus> groups = cluster.getStatus(reportingNode, StatusRequest.getDefaultInstance())
+                    .getNamespacesList();
             return !groups.isEmpty()
                     && groups.stream()
                             .flatMap(group -> group.getMembersList().stream())
@@ -201,16 +199,33 @@ class AddressChangeTest {
             foreign.start();
             waitUntilNormal(theirs, foreign);
 
-            // Every read must fail, but one whose handshake is late names another cause.
-            Polling.waitUntil(
-                    "a failure that names the cluster_id",
-                    TIMEOUT,
-                    () -> assertThatThrownBy(() ->
-                                    namespace.withTimeout(Duration.ofSeconds(3)).get("key"))
-                            .actual()
-                            .getMessage()
-                            .contains("cluster_id"));
+            Polling.waitUntil("a read without a stall", TIMEOUT, () -> verifyRefusal(namespace, theirs, foreign));
         }
+    }
+
+    /** A read must fail, and name the cluster id. Returns false if a measured stall explains another message. */
+    private static boolean verifyRefusal(Namespace namespace, LocalCluster foreignCluster, LocalNode foreignNode) {
+        long probeStartNanos = System.nanoTime();
+        CompletableFuture<?> read = namespace.withTimeout(Duration.ofSeconds(3)).getAsync("key");
+        boolean stalled = false;
+        do {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            try {
+                foreignCluster.getStatus(foreignNode, StatusRequest.getDefaultInstance());
+            } catch (UnavailableException e) {
+                stalled = true;
+            }
+            long nowNanos = System.nanoTime();
+            stalled |= nowNanos - probeStartNanos >= TimeUnit.SECONDS.toNanos(1);
+            probeStartNanos = nowNanos;
+        } while (!read.isDone());
+
+        Throwable failure = assertThatThrownBy(read::join).actual();
+        if (stalled && !failure.getMessage().contains("cluster_id")) {
+            return false;
+        }
+        assertThat(failure).hasMessageContaining("cluster_id");
+        return true;
     }
 
     private static String readFile(Path file) {
