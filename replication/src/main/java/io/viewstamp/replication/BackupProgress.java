@@ -17,6 +17,8 @@ final class BackupProgress {
     private static final long NOT_WAITING = -1;
     private static final ExponentialBackoff JOIN_TIMEOUT_MILLIS = new ExponentialBackoff(
             Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS, 4 * Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS);
+    private static final ExponentialBackoff SLOW_DISK_JOIN_TIMEOUT_MILLIS =
+            new ExponentialBackoff(Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS, Timeouts.MAX_SLOW_DISK_MILLIS);
 
     final String node;
 
@@ -82,9 +84,17 @@ final class BackupProgress {
             return false;
         }
         long timeoutMillis = context.host.isReachable(node)
-                ? JOIN_TIMEOUT_MILLIS.getDelay(joined ? 0 : context.transitions.getFailedViewCount())
+                ? getResponseTimeoutMillis()
                 : Timeouts.UNREACHABLE_BACKUP_RESPONSE_TIMEOUT_MILLIS;
         return waitingSinceMillis == NOT_WAITING || context.clock.getMillisSince(waitingSinceMillis) < timeoutMillis;
+    }
+
+    private long getResponseTimeoutMillis() {
+        if (joined) {
+            return Timeouts.BACKUP_RESPONSE_TIMEOUT_MILLIS;
+        }
+        return (context.host.hasSlowDisk(node) ? SLOW_DISK_JOIN_TIMEOUT_MILLIS : JOIN_TIMEOUT_MILLIS)
+                .getDelay(context.transitions.getFailedViewCount());
     }
 
     boolean isCaughtUp() {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupRecovery {
     private static final ExponentialBackoff TIMEOUT_MILLIS =
             new ExponentialBackoff(Timeouts.GROUP_RECOVERY_MILLIS, 8 * Timeouts.GROUP_RECOVERY_MILLIS);
+    private static final ExponentialBackoff SLOW_DISK_TIMEOUT_MILLIS =
+            new ExponentialBackoff(Timeouts.GROUP_RECOVERY_MILLIS, Timeouts.MAX_SLOW_DISK_MILLIS);
 
     private final ReplicaContext context;
     private final List<String> participants;
@@ -41,7 +43,9 @@ final class GroupRecovery {
                 MemberHealth.findNextView(metadata.configuration, highestView, context.self::equals));
         proposal = new StartGroupRecovery(context.host.getRandom().nextLong(), context.copyIncarnations());
         votes = new Votes(context);
-        deadlineMillis = context.clock.getMillis() + TIMEOUT_MILLIS.getDelay(failedRoundCount);
+        ExponentialBackoff timeoutMillis =
+                participants.stream().anyMatch(context.host::hasSlowDisk) ? SLOW_DISK_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
+        deadlineMillis = context.clock.getMillis() + timeoutMillis.getDelay(failedRoundCount);
         context.host.onEvent(ProtocolEvent.GROUP_RECOVERY_PROPOSED);
     }
 

@@ -105,6 +105,16 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * A {@link GetState} for uncommitted entries too, by a replica that may already hold those up to {@code lastOpNumber}.
+     * Sent only to a node with feature level 3.
+     */
+    record GetLogDigest(long transferId, long afterOpNumber, long lastOpNumber) implements Message {}
+
+    /** A {@link NewState} with the SHA-256 digest of its entries in place of them. */
+    record LogDigest(long transferId, long afterOpNumber, int entryCount, byte[] digest, long commitNumber)
+            implements Message {}
+
     /** Answers a {@link GetState} for entries that the sender's log no longer holds. */
     record CheckpointOffer(long transferId, long opNumber, long sizeBytes) implements Message {}
 

@@ -12,9 +12,11 @@ import io.viewstamp.replication.Message.EpochStarted;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
 import io.viewstamp.replication.Message.GetCommitNumber;
 import io.viewstamp.replication.Message.GetEpoch;
+import io.viewstamp.replication.Message.GetLogDigest;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.LearnerProgress;
 import io.viewstamp.replication.Message.LearnerTarget;
+import io.viewstamp.replication.Message.LogDigest;
 import io.viewstamp.replication.Message.NewState;
 import io.viewstamp.replication.Message.PingPrimary;
 import io.viewstamp.replication.Message.Prepare;
@@ -155,6 +157,20 @@ public final class MessageCodec {
                 writeEntries(message.entries(), output);
                 output.writeLong(message.commitNumber());
             }
+            case GetLogDigest message -> {
+                output.writeByte(32);
+                output.writeLong(message.transferId());
+                output.writeLong(message.afterOpNumber());
+                output.writeLong(message.lastOpNumber());
+            }
+            case LogDigest message -> {
+                output.writeByte(33);
+                output.writeLong(message.transferId());
+                output.writeLong(message.afterOpNumber());
+                output.writeInt(message.entryCount());
+                writeBytes(message.digest(), output);
+                output.writeLong(message.commitNumber());
+            }
             case CheckpointOffer message -> {
                 output.writeByte(20);
                 output.writeLong(message.transferId());
@@ -262,6 +278,9 @@ public final class MessageCodec {
             case 29 -> new TransferProbeReply(input.readLong(), input.readBoolean());
             case 30 -> new GetCommitNumber(input.readLong(), input.readLong());
             case 31 -> new CommitNumber(input.readLong(), input.readLong(), input.readLong());
+            case 32 -> new GetLogDigest(input.readLong(), input.readLong(), input.readLong());
+            case 33 ->
+                new LogDigest(input.readLong(), input.readLong(), input.readInt(), readBytes(input), input.readLong());
             default -> throw new IOException("unknown replication message type " + type);
         };
     }

@@ -7,6 +7,7 @@ import io.viewstamp.replication.Message.DoViewChange;
 import io.viewstamp.replication.Message.EpochStarted;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
 import io.viewstamp.replication.Message.GetEpoch;
+import io.viewstamp.replication.Message.GetLogDigest;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.LearnerProgress;
 import io.viewstamp.replication.Message.NewState;
@@ -214,6 +215,8 @@ final class MessageDispatcher {
         if (message instanceof GetState request) {
             stateSource.onGetState(
                     sender, request, currentView && !request.committedOnly() && role.isLogSourceFor(sender));
+        } else if (message instanceof GetLogDigest request) {
+            stateSource.onGetLogDigest(sender, request, currentView && role.isLogSourceFor(sender));
         }
         if (currentView || message instanceof NewState || message instanceof CheckpointOffer) {
             switch (message) {

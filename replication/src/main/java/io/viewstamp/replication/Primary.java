@@ -4,6 +4,7 @@ import io.viewstamp.replication.Message.ConfirmViewOk;
 import io.viewstamp.replication.Message.DoViewChange;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
 import io.viewstamp.replication.Message.GetCommitNumber;
+import io.viewstamp.replication.Message.GetLogDigest;
 import io.viewstamp.replication.Message.GetState;
 import io.viewstamp.replication.Message.LearnerProgress;
 import io.viewstamp.replication.Message.LearnerTarget;
@@ -130,7 +131,7 @@ final class Primary implements Role {
             }
             case GetCommitNumber request -> backup.onReadRound(request);
             case PingPrimary _ -> backup.sendProbe();
-            case GetState _, GetCheckpointChunk _, TransferProbe _ -> backup.markResponsive();
+            case GetState _, GetLogDigest _, GetCheckpointChunk _, TransferProbe _ -> backup.markResponsive();
             default -> {}
         }
     }

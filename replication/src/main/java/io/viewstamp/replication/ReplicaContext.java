@@ -32,6 +32,9 @@ final class ReplicaContext {
     @Nullable
     CheckpointDownload download;
 
+    /** Empty in every role but {@link ViewChange}. */
+    ReceivedEntries receivedEntries = new ReceivedEntries();
+
     /** The sender of the latest transfer probe. */
     @Nullable
     BulkReplyMonitor probingMonitor;

@@ -24,6 +24,16 @@ public interface ReplicaHost {
     /** Returns true if {@code node}, which may be this one, is loading or slow. It is a hint for choosing a primary. */
     boolean isImpaired(String node);
 
+    /** Returns true if the syncs of {@code node} take seconds, but complete. */
+    default boolean hasSlowDisk(String node) {
+        return false;
+    }
+
+    /** Returns true if {@code node} can decode {@link Message.GetLogDigest}. */
+    default boolean supportsLogDigests(String node) {
+        return true;
+    }
+
     /** Asks the failure detector to check {@code node} unless a message from it arrives soon. */
     default void expectMessageFrom(String node) {}
 

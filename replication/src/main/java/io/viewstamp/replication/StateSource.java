@@ -3,7 +3,9 @@ package io.viewstamp.replication;
 import io.viewstamp.replication.Message.CheckpointChunk;
 import io.viewstamp.replication.Message.CheckpointOffer;
 import io.viewstamp.replication.Message.GetCheckpointChunk;
+import io.viewstamp.replication.Message.GetLogDigest;
 import io.viewstamp.replication.Message.GetState;
+import io.viewstamp.replication.Message.LogDigest;
 import io.viewstamp.replication.Message.NewState;
 import io.viewstamp.replication.Message.TransferProbe;
 import io.viewstamp.replication.Message.TransferProbeReply;
@@ -65,6 +67,21 @@ final class StateSource {
                 ? state.log.getEntries(afterOpNumber, lastOpNumber, MAX_REPLY_BYTES)
                 : List.of();
         context.send(node, new NewState(request.transferId(), afterOpNumber + 1, entries, state.getCommitNumber()));
+    }
+
+    void onGetLogDigest(String node, GetLogDigest request, boolean includeUncommitted) {
+        long afterOpNumber = request.afterOpNumber();
+        long lastOpNumber = Math.min(request.lastOpNumber(), state.getOpNumber());
+        if (!includeUncommitted || afterOpNumber < state.log.getBaseOpNumber() || afterOpNumber >= lastOpNumber) {
+            onGetState(node, new GetState(request.transferId(), afterOpNumber, false), includeUncommitted);
+            return;
+        }
+        setPin(node, afterOpNumber, null);
+        List<byte[]> entries = state.log.getEntries(afterOpNumber, lastOpNumber, MAX_REPLY_BYTES);
+        byte[] digest = ReceivedEntries.computeDigest(entries);
+        context.send(
+                node,
+                new LogDigest(request.transferId(), afterOpNumber, entries.size(), digest, state.getCommitNumber()));
     }
 
     void onGetChunk(String node, GetCheckpointChunk request) {

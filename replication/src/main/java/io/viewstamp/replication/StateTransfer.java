@@ -1,7 +1,9 @@
 package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.CheckpointOffer;
+import io.viewstamp.replication.Message.GetLogDigest;
 import io.viewstamp.replication.Message.GetState;
+import io.viewstamp.replication.Message.LogDigest;
 import io.viewstamp.replication.Message.NewState;
 import io.viewstamp.replication.Message.StartView;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ final class StateTransfer {
     private long stagedAfterOpNumber;
     private long sourceCommitNumber;
     private boolean exhausted;
+    private boolean digestRequested;
 
     private StateTransfer(ReplicaContext context, String source, long targetOpNumber, boolean committedOnly) {
         this.context = context;
@@ -103,6 +106,8 @@ final class StateTransfer {
             }
         } else if (message instanceof NewState reply) {
             onEarlierReply(reply);
+        } else if (message instanceof LogDigest reply && reply.transferId() == id) {
+            onLogDigest(reply);
         } else if (message instanceof CheckpointOffer offer
                 && offer.transferId() == id
                 && offer.opNumber() > getStagedOpNumber()
@@ -126,6 +131,26 @@ final class StateTransfer {
                 && !isDownloading()
                 && stage(reply.firstOpNumber(), reply.entries().subList(0, committedCount), commitNumber)) {
             advance();
+        } else if (!digestRequested && !isDownloading() && canRequestDigest()) {
+            requestEntries();
+        }
+    }
+
+    private boolean canRequestDigest() {
+        return !committedOnly
+                && context.receivedEntries.hasEntryAfter(getStagedOpNumber())
+                && context.host.supportsLogDigests(source);
+    }
+
+    private void onLogDigest(LogDigest reply) {
+        if (!digestRequested || isDownloading() || reply.afterOpNumber() != getStagedOpNumber()) {
+            return;
+        }
+        List<byte[]> entries = context.receivedEntries.verifyEntries(reply);
+        if (stage(reply.afterOpNumber() + 1, entries, reply.commitNumber())) {
+            advance();
+        } else {
+            requestEntries();
         }
     }
 
@@ -202,7 +227,11 @@ final class StateTransfer {
     }
 
     private void requestEntries() {
-        monitor.sendRequest(new GetState(id, getStagedOpNumber(), committedOnly));
+        digestRequested = canRequestDigest();
+        monitor.sendRequest(
+                digestRequested
+                        ? new GetLogDigest(id, getStagedOpNumber(), context.receivedEntries.getLastOpNumber())
+                        : new GetState(id, getStagedOpNumber(), committedOnly));
     }
 
     /** Replaces the log with the complete log of the view, and becomes normal in that view. */

@@ -25,6 +25,9 @@ final class Timeouts {
     /** The same, when the failure detector reports the backup's node as unreachable. */
     static final long UNREACHABLE_BACKUP_RESPONSE_TIMEOUT_MILLIS = 300;
 
+    /** The limit of the doubling timeouts while the awaited member has a slow disk. */
+    static final long MAX_SLOW_DISK_MILLIS = 600_000;
+
     /** A member counts as recovering for this long after its last poll. */
     static final long RECOVERING_HINT_MILLIS = 3 * MAX_RETRY_MILLIS;
 

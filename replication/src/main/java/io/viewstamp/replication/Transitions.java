@@ -54,6 +54,11 @@ final class Transitions {
     private void setRole(Role next) {
         Role previous = role;
         role = next;
+        if (!(next instanceof ViewChange)) {
+            context.receivedEntries = new ReceivedEntries();
+        } else if (!(previous instanceof ViewChange)) {
+            context.receivedEntries.addUncommittedLog(context.state);
+        }
         if (previous instanceof Primary primary && primary.isServing()) {
             context.host.onServingChanged(false);
         }

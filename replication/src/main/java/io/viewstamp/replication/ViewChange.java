@@ -1,10 +1,12 @@
 package io.viewstamp.replication;
 
 import io.viewstamp.replication.Message.DoViewChange;
+import io.viewstamp.replication.Message.NewState;
 import io.viewstamp.replication.Message.StartView;
 import io.viewstamp.replication.Message.StartViewChange;
 import io.viewstamp.replication.Message.SuspectPrimary;
 import io.viewstamp.timing.ExponentialBackoff;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class ViewChange implements Role {
     private static final ExponentialBackoff TIMEOUT_MILLIS =
             new ExponentialBackoff(Timeouts.VIEW_CHANGE_MILLIS, 8 * Timeouts.VIEW_CHANGE_MILLIS);
+    private static final ExponentialBackoff SLOW_DISK_TIMEOUT_MILLIS =
+            new ExponentialBackoff(Timeouts.VIEW_CHANGE_MILLIS, Timeouts.MAX_SLOW_DISK_MILLIS);
 
     private final ReplicaContext context;
     private final Suspicions suspicions;
     private final RetryTimer retryTimer;
     private final long timeoutMillis;
+    private final long slowDiskTimeoutMillis;
     private final Votes votes;
     private long startMillis;
 
@@ -32,6 +37,7 @@ final class ViewChange implements Role {
         votes = new Votes(context);
         long baseMillis = TIMEOUT_MILLIS.getDelay(failedViewCount);
         timeoutMillis = baseMillis + context.host.getRandom().nextLong(baseMillis / 4);
+        slowDiskTimeoutMillis = Math.max(timeoutMillis, SLOW_DISK_TIMEOUT_MILLIS.getDelay(failedViewCount));
         startMillis = context.clock.getMillis();
     }
 
@@ -72,6 +78,12 @@ final class ViewChange implements Role {
                     transfer.onStartView(startView);
                 }
             }
+            case NewState reply -> {
+                retainEntries(reply);
+                if (transfer != null) {
+                    transfer.onMessage(sender, reply);
+                }
+            }
             default -> {
                 if (transfer != null) {
                     transfer.onMessage(sender, envelope.message());
@@ -81,8 +93,16 @@ final class ViewChange implements Role {
         advance();
     }
 
+    private void retainEntries(NewState reply) {
+        List<byte[]> entries = reply.entries();
+        int executedCount = Math.clamp(context.state.getCommitNumber() + 1 - reply.firstOpNumber(), 0, entries.size());
+        context.receivedEntries.addEntries(
+                reply.firstOpNumber() + executedCount, entries.subList(executedCount, entries.size()));
+    }
+
     /** Returns true if the replica has become normal. */
     private boolean advance() {
+        context.receivedEntries.dropThrough(context.state.getCommitNumber());
         if (transfer == null && context.isPrimary(context.self) && votes.getCount() >= context.getQuorumSize()) {
             transfer = votes.fetchGreatestLog();
         }
@@ -95,7 +115,8 @@ final class ViewChange implements Role {
 
     private boolean isSuspecting() {
         return !context.health.isEligible(context.getPrimary())
-                || context.clock.getMillisSince(startMillis) >= timeoutMillis;
+                || context.clock.getMillisSince(startMillis)
+                        >= (context.host.hasSlowDisk(context.getPrimary()) ? slowDiskTimeoutMillis : timeoutMillis);
     }
 
     @Override
@@ -106,7 +127,7 @@ final class ViewChange implements Role {
             if (transfer.isStalled()) {
                 votes.remove(transfer.getSource());
                 transfer = null;
-                startMillis -= timeoutMillis;
+                startMillis -= slowDiskTimeoutMillis;
             }
         }
         if (advance()) {

@@ -3,8 +3,8 @@ package io.viewstamp.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +17,15 @@ class SlowDeviceTest extends ScriptedGroupTest {
     private static final String LARGE_COMMAND = "x".repeat(1 << 20);
 
     @ParameterizedTest
-    @CsvSource({"ABC, 1600, true", "ABC, 4000, true", "ABC, 1600, false", "ABC, 4000, false", "ABCDE, 4000, true"})
+    @CsvSource({
+        "ABC, 1600, true",
+        "ABC, 4000, true",
+        "ABC, 1600, false",
+        "ABC, 4000, false",
+        "ABCDE, 4000, true",
+        "ABC, 15000, true",
+        "ABCDE, 15000, true"
+    })
     void changesViewOnSlowDisks(String names, long syncMillis, boolean primaryFails) {
         var members = new TestGroup(1, names.split(""));
         members.commit("w");
@@ -37,6 +45,15 @@ class SlowDeviceTest extends ScriptedGroupTest {
         List.of(slowNames.split("")).forEach(name -> group.getNode(name).syncMillis = syncMillis);
         List.of(a, b, c).forEach(TestNode::reboot);
         assertServesSteadily(group, 20 * syncMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"B", "ABC"})
+    void recoversTheGroupOnDisksThatNeedTwentySecondsPerSync(String slowNames) {
+        group.commit("w");
+        List.of(slowNames.split("")).forEach(name -> group.getNode(name).syncMillis = 20_000);
+        List.of(a, b, c).forEach(TestNode::reboot);
+        assertServesSteadily(group, 1_200_000);
     }
 
     private static void assertServesSteadily(TestGroup members, long timeoutMillis) {
@@ -71,14 +88,62 @@ class SlowDeviceTest extends ScriptedGroupTest {
         group.assertConverges(LARGE_COMMAND, "y");
     }
 
-    @Test
-    @ExpectedFailure("A restarted transfer discards the entries that its source does not know to be committed")
-    void viewChangeEndsAlthoughLargeUncommittedEntriesArriveInALaterView() {
-        commitWithoutC(LARGE_COMMAND);
-        requestLogInViews(1, 4);
+    /** Five commands need two replies. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "1, 5", "2, 5"})
+    void viewChangeEndsAlthoughLargeUncommittedEntriesArriveInALaterView(long firstView, int commandCount) {
+        String[] commands = appendUncommittedCommandsOnB(commandCount);
+        requestLogInViews(firstView, firstView + 3);
 
         changeViewAfterEachLargeReply();
         assertThat(group.findPrimary()).isNotNull();
+        group.deliverHeld();
+        group.assertConverges(commands);
+    }
+
+    @Test
+    void viewChangeEndsAlthoughTheReceiverOfEachLargeReplyBecomesThePrimary() {
+        String[] commands = appendUncommittedCommandsOnB(1);
+        requestLogInViews(1);
+
+        for (long view : new long[] {2, 4, 5, 7, 8, 10}) {
+            if (group.findPrimary() == null) {
+                List<TestGroup.Packet> replies = List.copyOf(group.held);
+                raiseView(b, "C", view);
+                group.held.clear();
+                replies.forEach(group::deliver);
+                group.run(500);
+            }
+        }
+        assertThat(group.findPrimary()).isNotNull();
+        group.assertConverges(commands);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void fetchesReceivedEntriesAgainIfTheSourceHasOthers(long view) {
+        String[] commands = appendUncommittedCommandsOnB(1);
+        requestLogInViews(view);
+        var reply = (Message.NewState) group.held.getFirst().envelope().message();
+        List<byte[]> entries = reply.entries().stream()
+                .map(entry -> new String(entry, UTF_8).replaceFirst("x", "y").getBytes(UTF_8))
+                .toList();
+        var earlierReply =
+                new Message.NewState(reply.transferId() + 1, reply.firstOpNumber(), entries, reply.commitNumber());
+
+        c.replica.onMessage("B", new Envelope(0, 0, ReplicaContext.NO_INCARNATION, earlierReply));
+        group.run(500);
+        assertThat(group.findPrimary()).isNull();
+        group.deliverHeld();
+        group.assertConverges(commands);
+    }
+
+    private String[] appendUncommittedCommandsOnB(int commandCount) {
+        group.run(1_000);
+        long opNumber = b.replica.getReport().opNumber();
+        List<byte[]> entries = Collections.nCopies(commandCount, LARGE_COMMAND.getBytes(UTF_8));
+        b.replica.onMessage("A", new Envelope(0, 0, 0, new Message.Prepare(opNumber + 1, entries, opNumber)));
+        return Collections.nCopies(commandCount, LARGE_COMMAND).toArray(String[]::new);
     }
 
     private void changeViewAfterEachLargeReply() {

@@ -261,6 +261,11 @@ final class TestNode implements ReplicaHost, ReplicaStorage, Checkpoints {
     }
 
     @Override
+    public boolean hasSlowDisk(String node) {
+        return group.getNode(node).syncMillis >= 5_000;
+    }
+
+    @Override
     public boolean isImpaired(String node) {
         return group.impairedNodes.contains(node);
     }

@@ -9,6 +9,11 @@ final class SyncHistory {
 
     private static final long LIFETIME_NANOS = SECONDS.toNanos(30);
 
+    /** A member's disk is idle while the others sync for a view change, so the lifetime must cover several syncs. */
+    private static final int LIFETIME_SYNC_COUNT = 8;
+
+    private long lastSyncNanos;
+    private long lastSyncEndNanos;
     private long syncAgeNanos;
     private long longestSyncNanos;
     private long expiryNanos;
@@ -17,7 +22,12 @@ final class SyncHistory {
     void addSample(long ageNanos, long nowNanos) {
         if (ageNanos < syncAgeNanos && syncAgeNanos >= MIN_SLOW_SYNC_NANOS) {
             longestSyncNanos = Math.max(syncAgeNanos, getLongestSyncNanos(nowNanos));
-            expiryNanos = nowNanos + LIFETIME_NANOS;
+            // One stall, however long, does not extend the lifetime.
+            long extendedNanos = LIFETIME_SYNC_COUNT * Math.min(syncAgeNanos, lastSyncNanos);
+            boolean repeated = nowNanos - lastSyncEndNanos < extendedNanos;
+            expiryNanos = nowNanos + Math.max(LIFETIME_NANOS, repeated ? extendedNanos : 0);
+            lastSyncNanos = syncAgeNanos;
+            lastSyncEndNanos = nowNanos;
         }
         syncAgeNanos = ageNanos;
     }

@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedGroup implements ReplicaHost {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+    private static final int LOG_DIGEST_FEATURE_LEVEL = 3;
 
     private final long groupId;
     private final ReplicaLoop replicaLoop;
@@ -541,7 +542,12 @@ final class HostedGroup implements ReplicaHost {
 
     @Override
     public boolean isReachable(String node) {
-        return replicaLoop.isReachable(node) || (replicaLoop.hasSlowDisk(node) && !hasFastQuorum());
+        return replicaLoop.isReachable(node) || (hasSlowDisk(node) && !hasFastQuorum());
+    }
+
+    @Override
+    public boolean hasSlowDisk(String node) {
+        return replicaLoop.hasSlowDisk(node);
     }
 
     /** Without one, every view depends on a slow disk, and a view change only adds syncs. */
@@ -557,6 +563,11 @@ final class HostedGroup implements ReplicaHost {
     @Override
     public boolean isImpaired(String node) {
         return replicaLoop.isImpaired(node);
+    }
+
+    @Override
+    public boolean supportsLogDigests(String node) {
+        return context.transport().getFeatureLevel(node) >= LOG_DIGEST_FEATURE_LEVEL;
     }
 
     @Override

@@ -147,7 +147,7 @@ public final class LocalDataPlane implements DataPlane {
 
     @Override
     public long getSyncStallNanos() {
-        return context.storage().getSyncAgeNanos();
+        return runtime.getSyncAgeNanos(context.storage());
     }
 
     @Override

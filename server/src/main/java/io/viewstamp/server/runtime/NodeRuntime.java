@@ -1,5 +1,6 @@
 package io.viewstamp.server.runtime;
 
+import io.viewstamp.storage.Storage;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -23,6 +24,11 @@ public interface NodeRuntime {
 
     /** Returns the executor for blocking file operations. Its tasks may run in parallel and in any order. */
     Executor getBlockingExecutor();
+
+    /** Returns the age of the sync in progress. A simulated sync outlasts the call that performs it. */
+    default long getSyncAgeNanos(Storage storage) {
+        return storage.getSyncAgeNanos();
+    }
 
     /** Ends the process because it cannot continue; {@code message} tells the operator why. */
     void exitProcess(String message);

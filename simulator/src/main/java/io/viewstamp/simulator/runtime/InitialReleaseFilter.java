@@ -52,7 +52,10 @@ final class InitialReleaseFilter {
             Message message = MessageCodec.decode(
                             new DataInputStream(new ByteArrayInputStream(frame, Long.BYTES, frame.length - Long.BYTES)))
                     .message();
-            return message instanceof Message.GetCommitNumber || message instanceof Message.CommitNumber
+            return message instanceof Message.GetCommitNumber
+                            || message instanceof Message.CommitNumber
+                            || message instanceof Message.GetLogDigest
+                            || message instanceof Message.LogDigest
                     ? message.getClass().getSimpleName()
                     : null;
         } catch (IOException e) {

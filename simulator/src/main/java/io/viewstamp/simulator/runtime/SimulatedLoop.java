@@ -18,6 +18,8 @@ public final class SimulatedLoop implements EventLoop {
     private final Queue<Runnable> tailTasks = new ArrayDeque<>();
     private boolean scheduled;
     private long taskNanos;
+    private long taskStartNanos;
+    private long taskEndNanos;
     private long resumeNanos;
     private long chargedNanos;
     private boolean iterating;
@@ -52,6 +54,11 @@ public final class SimulatedLoop implements EventLoop {
     /** Makes each task take {@code durationNanos}, after which the tasks that it has submitted begin. */
     void setTaskNanos(long durationNanos) {
         taskNanos = durationNanos;
+    }
+
+    /** Returns how much of the duration of {@link #setTaskNanos} the running task has spent, or 0 if none runs. */
+    long getTaskAgeNanos() {
+        return scheduler.getNowNanos() < taskEndNanos ? scheduler.getNowNanos() - taskStartNanos : 0;
     }
 
     /** Suspends this thread alone. */
@@ -98,6 +105,8 @@ public final class SimulatedLoop implements EventLoop {
             scheduled = true;
             scheduler.setCurrentProcessName(process.getHost());
             process.submissionDelayNanos = taskNanos;
+            taskStartNanos = scheduler.getNowNanos();
+            taskEndNanos = taskStartNanos + taskNanos;
             try {
                 runTasks();
             } catch (SimulatedCrash e) {

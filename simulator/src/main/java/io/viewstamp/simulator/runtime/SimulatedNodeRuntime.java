@@ -5,6 +5,7 @@ import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.simulator.disk.Mount;
+import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StorageEnvironment;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -56,6 +57,11 @@ public final class SimulatedNodeRuntime implements NodeRuntime, Network {
     /** Adds {@code syncNanos} to each batch of the WAL. */
     public void setSyncNanos(long syncNanos) {
         walThread.setTaskNanos(syncNanos);
+    }
+
+    @Override
+    public long getSyncAgeNanos(Storage storage) {
+        return Math.max(storage.getSyncAgeNanos(), walThread.getTaskAgeNanos());
     }
 
     public void stallReplicaLoop(int index, long durationNanos) {

@@ -3,8 +3,9 @@ package io.viewstamp.simulator.failures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.replication.ProtocolEvent;
-import io.viewstamp.testsupport.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,17 +57,21 @@ class SlowSyncTest extends ScriptedFailureTest {
         assertThat(countViewChanges()).isEqualTo(expectedCount);
     }
 
-    @Test
-    @ExpectedFailure("view changes may never end while a needed member's syncs take 6 s or more")
-    void viewChangeEndsOnDisksThatNeedTenSecondsPerSync() {
+    @ParameterizedTest
+    @CsvSource({"6, 2", "10, 2", "15, 2", "40, 2", "7, 1", "15, 1", "40, 1"})
+    void viewChangeEndsOnDisksThatNeedManySecondsPerSync(int syncSeconds, int slowCount) {
         startCluster();
-        backups.forEach(node -> cluster.getNode(node).setSyncMillis(10_000));
+        backups.subList(0, slowCount).forEach(node -> cluster.getNode(node).setSyncMillis(1_000L * syncSeconds));
         cluster.getNode(primary).kill();
-        writeFor(300);
+        writeFor(30 * syncSeconds);
         int expectedCount = countViewChanges();
 
-        writeFor(120);
+        CompletableFuture<?> write = client.namespace
+                .withTimeout(Duration.ofSeconds(10L * syncSeconds))
+                .putAsync("last", "value");
+        writeFor(12 * syncSeconds);
         assertThat(countViewChanges()).isEqualTo(expectedCount);
+        assertThat(write).isCompleted();
     }
 
     @Test

@@ -347,8 +347,17 @@ public final class NamespaceChannel {
                 });
         calls.enqueueCall(
                 Call.createRead(this, writes::createRegistrationStep, completion)
-                        .withDeadline(nowNanos + 10 * SECOND_NANOS),
+                        .withDeadline(computeRegistrationDeadlineNanos(nowNanos)),
                 nowNanos);
+    }
+
+    /** A registration commits like a write, so it gets as much time as the writes that wait for it. */
+    private long computeRegistrationDeadlineNanos(long nowNanos) {
+        long deadlineNanos = nowNanos + 10 * SECOND_NANOS;
+        for (Call call = calls.writes.getQueue().getHead(); call != null; call = call.next) {
+            deadlineNanos = Math.max(deadlineNanos, call.deadlineNanos);
+        }
+        return deadlineNanos;
     }
 
     void onResponse(Call call, Attempt attempt, Response response, long nowNanos) {
