@@ -10,9 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,12 +56,18 @@ class ShadedClientTest {
         Path accessFile = Files.writeString(pki.resolve("access.toml"), "[clients.admin]\nadmin = ['*']\n");
         TlsFiles files =
                 new TlsFiles(pki.resolve("ca.crt"), pki.resolve("client-admin.crt"), pki.resolve("client-admin.key"));
+        CompletableFuture<Boolean> usesEpoll = new CompletableFuture<>();
 
         try (NodeProcess node = new NodeProcess("n1", launcher, directory.resolve("n1"));
                 ViewstampClient client = ViewstampClient.builder()
                         .endpoints(node.getAddress())
                         .tls(ClientTls.loadFiles(files))
                         .timeout(Duration.ofSeconds(60))
+                        // The client's event loop submits the completions of futures.
+                        .callbackExecutor(task -> {
+                            recordTransport(usesEpoll);
+                            task.run();
+                        })
                         .build()) {
             node.start(List.of(
                     "--seeds=" + node.getAddress(),
@@ -72,17 +78,28 @@ class ShadedClientTest {
             client.getAdmin().initCluster();
 
             assertThat(client.getNamespace("default").put("key", "value")).isPositive();
-            // The loop is outside its handler while it runs tasks. The timeout of the test ends this wait.
-            while (Thread.getAllStackTraces().values().stream()
-                    .flatMap(Stream::of)
-                    .map(StackTraceElement::getClassName)
-                    .noneMatch("io.viewstamp.shaded.io.netty.channel.epoll.EpollIoHandler"::equals)) {
-                Thread.sleep(10);
-            }
+            assertThat(client.getNamespace("default").getAsync("key").get()).isPresent();
+            assertThat(usesEpoll).isCompletedWithValue(true);
             assertThat(Class.forName("io.viewstamp.shaded.io.netty.handler.ssl.OpenSsl")
                             .getMethod("versionString")
                             .invoke(null))
                     .isEqualTo("BoringSSL");
+        }
+    }
+
+    /** Records whether the current thread is an event loop with the relocated epoll handler. */
+    private static void recordTransport(CompletableFuture<Boolean> usesEpoll) {
+        String prefix = "io.viewstamp.shaded.io.netty.";
+        try {
+            Object eventLoop = Class.forName(prefix + "util.internal.ThreadExecutorMap")
+                    .getMethod("currentExecutor")
+                    .invoke(null);
+            usesEpoll.complete(eventLoop != null
+                    && (Boolean) Class.forName(prefix + "channel.IoEventLoop")
+                            .getMethod("isIoType", Class.class)
+                            .invoke(eventLoop, Class.forName(prefix + "channel.epoll.EpollIoHandler")));
+        } catch (ReflectiveOperationException e) {
+            usesEpoll.completeExceptionally(e);
         }
     }
 }

@@ -128,7 +128,7 @@ class ShardsTest {
 
     @Test
     void partitionedWorkerRejoinsButNeverDisplacesItsSuccessor() throws Exception {
-        Process worker = startWorker("partitioned --shards 1 --worker old --instance-id pod --ttl 10s", WORKER);
+        Process worker = startWorker("partitioned --shards 1 --worker old --instance-id pod --ttl 3s", WORKER);
         expectLines(worker, "acquired 0");
         expireSession("old");
         expectLines(worker, "lost 0");
