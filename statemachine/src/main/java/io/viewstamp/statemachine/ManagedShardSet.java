@@ -135,6 +135,13 @@ final class ManagedShardSet extends ShardSet {
 
     void join(JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
         Worker worker = workers.findWorker(request.getInstanceId(), request.getValue());
+        if (worker != null
+                && !isFirstJoin(request)
+                && worker.requestedStartMicros != 0
+                && request.getStartMicros() == worker.requestedStartMicros) {
+            // A process whose first join was not answered does not know that its start time was raised.
+            request = request.toBuilder().setStartMicros(worker.startMicros).build();
+        }
         long incarnation = chooseIncarnation(request, session, worker, maxIncarnation);
         if (worker != null && isOrderedByStartTime(request, worker)) {
             if (request.getStartMicros() < worker.startMicros) {
@@ -161,15 +168,29 @@ final class ManagedShardSet extends ShardSet {
         assignment.setCapacity(worker, Worker.Capacity.of(request));
         worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
         if (table.hasLevelThree && !worker.instanceId.isEmpty()) {
-            worker.startMicros = isFirstJoin(request) && request.getStartMicros() != 0
-                    ? Math.max(request.getStartMicros(), worker.startMicros + 1)
-                    : request.getStartMicros();
+            recordStartTime(worker, request);
             worker.hasStartedElsewhere = request.getStartedElsewhere();
         }
         workers.inheritDrain(worker);
         workers.attachMember(worker, addMember(session, settings));
         workers.mergeDuplicates(worker);
         isAbandoned = false;
+    }
+
+    private void recordStartTime(Worker worker, JoinShardSetRequest request) {
+        long requestedMicros = request.getStartMicros();
+        if (isFirstJoin(request) && requestedMicros != 0) {
+            // A time that the predecessor sends too identifies neither process.
+            boolean isAmbiguous =
+                    requestedMicros == worker.startMicros || requestedMicros == worker.requestedStartMicros;
+            // As with incarnations, so that both order the processes of this namespace alike.
+            worker.startMicros =
+                    Math.max(requestedMicros, table.findHighestValue(request, other -> other.startMicros) + 1);
+            worker.requestedStartMicros = isAmbiguous || worker.startMicros == requestedMicros ? 0 : requestedMicros;
+        } else if (requestedMicros != worker.startMicros) {
+            worker.startMicros = requestedMicros;
+            worker.requestedStartMicros = 0;
+        }
     }
 
     private static boolean isFirstJoin(JoinShardSetRequest request) {
@@ -208,7 +229,7 @@ final class ManagedShardSet extends ShardSet {
         // The process repeats this incarnation in the other sets, where its predecessor may have a later session.
         return request.getInstanceId().isEmpty()
                 ? incarnation
-                : Math.max(incarnation, table.findHighestIncarnation(request) + 1);
+                : Math.max(incarnation, table.findHighestValue(request, Worker::getIncarnation) + 1);
     }
 
     private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {
@@ -302,7 +323,7 @@ final class ManagedShardSet extends ShardSet {
 
     @Override
     void updateGrants(long token) {
-        joins.updateAssignment();
+        assignment.runMoves(joins::updateAssignment);
         handoffs.updateGrants(token);
         // A removed shard keeps its election until it is free, so that growing again cannot give it a second owner.
         while (elections.size() > getShardCount() && elections.getLast().isFree()) {

@@ -37,6 +37,7 @@ final class ShardSetCodec {
                 .setRejoinTimeoutMillis(worker.rejoinTimeoutMillis)
                 .setFormerIncarnation(worker.formerIncarnation)
                 .setStartMicros(worker.startMicros)
+                .setRequestedStartMicros(worker.requestedStartMicros)
                 .setStartedElsewhere(worker.hasStartedElsewhere)
                 .setDrained(worker.isDrained)
                 .setFailureCount(worker.failureCount)
@@ -117,6 +118,7 @@ final class ShardSetCodec {
         worker.rejoinTimeoutMillis = state.getRejoinTimeoutMillis();
         worker.formerIncarnation = state.getFormerIncarnation();
         worker.startMicros = state.getStartMicros();
+        worker.requestedStartMicros = state.getRequestedStartMicros();
         worker.hasStartedElsewhere = state.getStartedElsewhere();
         worker.isDrained = state.getDrained();
         worker.failureCount = state.getFailureCount();

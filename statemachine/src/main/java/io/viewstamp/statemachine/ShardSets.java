@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The shard sets of a namespace: their creation and removal, and what they have in common. */
@@ -45,18 +46,18 @@ final class ShardSets {
         return shardSets.size();
     }
 
-    /** Returns the highest incarnation of the instance id of {@code request} in any set, or 0. */
-    long findHighestIncarnation(JoinShardSetRequest request) {
-        long highestIncarnation = 0;
+    /** Returns the highest {@code property} of the workers with the instance id of {@code request} in all sets, or 0. */
+    long findHighestValue(JoinShardSetRequest request, ToLongFunction<Worker> property) {
+        long highestValue = 0;
         for (ShardSet shardSet : shardSets.values()) {
             Worker worker = shardSet instanceof ManagedShardSet managedSet
                     ? managedSet.workers.findWorker(request.getInstanceId(), request.getValue())
                     : null;
             if (worker != null) {
-                highestIncarnation = Math.max(highestIncarnation, worker.getIncarnation());
+                highestValue = Math.max(highestValue, property.applyAsLong(worker));
             }
         }
-        return highestIncarnation;
+        return highestValue;
     }
 
     List<ShardSet> getVisibleShardSets() {

@@ -77,6 +77,9 @@ final class Worker {
     /** When the process of its present or last member first joined a set; 0 if unknown. */
     long startMicros;
 
+    /** The time that this process sent in its first join, if {@link #startMicros} was raised above it; otherwise 0. */
+    long requestedStartMicros;
+
     /** True if that set is in another namespace. */
     boolean hasStartedElsewhere;
 

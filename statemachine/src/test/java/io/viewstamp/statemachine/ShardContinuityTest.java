@@ -11,7 +11,6 @@ import io.viewstamp.protocol.GetSessionRequest;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ShardResignReason;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -106,6 +105,37 @@ class ShardContinuityTest {
     }
 
     @Test
+    void firstJoinOfANewSetOutranksAPredecessorWhoseClockIsAhead() {
+        fleet.join(fleet.createJoin("w0").setStartMicros(9000));
+        JoinShardSetRequest.Builder join = fleet.createJoin("w0")
+                .setShardSet("new")
+                .setStartMicros(10)
+                .setSession(Requests.toSessionRef(fleet.group.openSession(60_000)));
+
+        assertThat(fleet.group
+                        .execute(Command.newBuilder().setJoinShardSet(join))
+                        .getMembership()
+                        .getStartMicros())
+                .isEqualTo(9001);
+    }
+
+    @Test
+    void processThatIsOrderedByTimeKeepsItsRaisedStartTime() throws IOException {
+        fleet.join(fleet.createJoin("w0").setStartMicros(9000));
+        JoinShardSetRequest.Builder join = fleet.createJoin("w0").setStartMicros(20);
+        fleet.join(join.clone());
+        join.setIncarnation(1).setStartedElsewhere(true);
+
+        for (int rejoinCount = 0; rejoinCount < 2; rejoinCount++) {
+            endAllMembers(true);
+            fleet.failOverToRestoredReplica();
+            assertThat(fleet.join(join.clone()).membership.getStartMicros()).isEqualTo(9001);
+        }
+        fleet.join(fleet.createJoin("w0").setStartMicros(30));
+        assertThat(fleet.getJoinFailure(join).getMessage()).startsWith("instance_id=");
+    }
+
+    @Test
     void startTimeOrdersProcessesThatStartedInAnotherNamespace() throws IOException {
         fleet.join(fleet.createJoin("w0").setStartMicros(20).setStartedElsewhere(true));
         endAllMembers(false);
@@ -152,7 +182,6 @@ class ShardContinuityTest {
     }
 
     @Test
-    @ExpectedFailure("A successor whose clock is behind is refused after an unanswered first join on an older session")
     void processWhoseClockIsBehindReturnsAfterAnUnansweredFirstJoin() throws IOException {
         assertReturnAfterUnansweredJoin(9000, 20);
     }

@@ -10,7 +10,6 @@ import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -292,9 +291,25 @@ class ShardDeployTest {
     }
 
     @Test
-    @ExpectedFailure("Only 32 equally loaded workers are compared by their shards in other sets")
     void leastLoadedOfOneHundredWorkersGetsTheShardOfAnotherSet() {
         assertThat(listOwnersOfTwoSets(100)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void leastLoadedOfOneHundredWorkersGetsTheShardAfterSeparateJoins() {
+        TestFleet first = new TestFleet(50);
+        first.start(100);
+        TestFleet second = new TestFleet(first.group, "second", 50);
+        for (int index = 0; index < 100; index++) {
+            second.join(second.createJoin("w" + index));
+            // Each fleet renews only its own sessions.
+            first.runFor(100);
+            second.runFor(200);
+        }
+
+        assertThat(second.getOwners().values())
+                .hasSize(50)
+                .doesNotContainAnyElementsOf(first.getOwners().values());
     }
 
     /** The two sets together have one shard per worker. */

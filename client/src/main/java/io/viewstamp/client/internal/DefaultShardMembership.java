@@ -79,9 +79,6 @@ final class DefaultShardMembership implements ShardMembership {
     /** Null until the join's result arrives, and for a namespace at feature level 1. */
     private @Nullable ShardMembershipInfo info;
 
-    /** Null without an instance id. */
-    private @Nullable ProcessStart processStart;
-
     /** Null until the set is told to grant this member nothing more; fires when it has confirmed that. */
     private @Nullable Signal grantsStopped;
 
@@ -90,11 +87,6 @@ final class DefaultShardMembership implements ShardMembership {
 
     /** True if the application has left before any replacement or loss of the session. */
     private boolean hasLeftInOrder;
-
-    /** The memberships that later joins inherit from if this join fails; null after a success, or if there is none. */
-    private @Nullable DefaultShardMembership incarnationSource;
-
-    private @Nullable DefaultShardMembership processStartSource;
 
     /** True if the join's future has failed, so that the application never got this membership. */
     private boolean isAbandoned;
@@ -228,6 +220,10 @@ final class DefaultShardMembership implements ShardMembership {
         return leaving;
     }
 
+    boolean hasLeftInOrder() {
+        return hasLeftInOrder;
+    }
+
     Signal joinAfter(@Nullable DefaultShardMembership previous) {
         if (previous == null) {
             sendJoin();
@@ -335,124 +331,72 @@ final class DefaultShardMembership implements ShardMembership {
             reject(session.createEndedFailure());
             return;
         }
-        if (!join.getInstanceId().isEmpty() && !(tryInheritProcessStart() && tryInheritIncarnation())) {
+        ProcessStart processStart =
+                join.getInstanceId().isEmpty() ? null : getRegistry().selectProcessStart(getInstanceId());
+        if (processStart != null && processStart.deferJoin(setId.namespace(), this::sendJoin)) {
             return;
         }
         joinSent = true;
         tokenFloor = Math.max(tokenFloor, session.getResignedRevision());
         session.openGrantStream();
-        long incarnation = getIncarnations().getOrDefault(getInstanceId(), 0L);
-        if (incarnation == 0) {
-            // This join may take effect although it is never answered, so no later one counts as the first.
-            setIncarnation(session.getReference().getGeneration());
-        }
-        JoinShardSetRequest.Builder request = join.toBuilder().setIncarnation(incarnation);
+        JoinShardSetRequest.Builder builder = join.toBuilder();
         if (processStart != null) {
-            processStart.addToRequest(request, setId.namespace());
+            builder.setIncarnation(getRegistry().getIncarnation(getInstanceId(), processStart));
+            processStart.startJoin(builder, setId.namespace());
         }
+        JoinShardSetRequest request = builder.build();
         session.executeUntilResponse(
                 Command.newBuilder().setJoinShardSet(request).build(),
-                this::onJoinResult,
+                result -> {
+                    onJoinResult(result);
+                    recordJoinOutcome(processStart, request, /* isRefused= */ info == null);
+                },
                 failure -> {
-                    if (incarnation == 0 && failure.getCode() != FailureCode.ALREADY_EXISTS) {
-                        recordFirstJoinFailure();
-                    }
                     reportJoinFailure(failure);
+                    recordJoinOutcome(
+                            processStart, request, /* isRefused= */ session.isOpen() && !isReplacement(failure));
                     reject(failure);
                 },
                 failure -> {
                     isMember = true;
                     reportJoinFailure(failure);
+                    recordJoinOutcome(processStart, request, /* isRefused= */ false);
                     leaveWithReason(LossReason.RESIGNED);
                 });
     }
 
-    /** Returns false if that needs the result of an earlier join. The join is then sent after that. */
-    private boolean tryInheritProcessStart() {
-        ClientContext context = session.getContext();
-        ShardRegistry registry = context.getShardRegistry();
-        DefaultShardMembership earlier = registry.latestMembershipsById.put(join.getInstanceId(), this);
-        while (earlier != null && earlier.hasJoinFailed() && earlier.processStartSource != null) {
-            earlier = earlier.processStartSource;
-        }
-        ProcessStart inherited = earlier != null && earlier.precludesFirstJoin() ? earlier.processStart : null;
-        // A deferred join repeats this method, and then finds itself or a later membership.
-        if (processStart == null && inherited != null) {
-            processStartSource = earlier;
-        }
-        processStart = registry.processStarts.computeIfAbsent(
-                getInstanceId(),
-                key -> inherited != null ? inherited : new ProcessStart(context.getRuntime(), setId.namespace()));
-        return !processStart.deferJoin(setId.namespace(), context.getNowNanos(), this::sendJoin);
-    }
-
-    private void recordFirstJoinFailure() {
+    /** Only a refused join leaves no record: after any other, a further first join could displace a successor. */
+    private void recordJoinOutcome(
+            @Nullable ProcessStart processStart, JoinShardSetRequest request, boolean isRefused) {
         if (processStart == null) {
             return;
         }
-        if (session.isOpen()) {
-            processStart.recordRefusal(setId.namespace());
-            if (!processStart.isFirstJoinConsumed(setId.namespace())) {
-                removeFirstJoinRecords();
-            }
-        } else {
-            processStart.recordSessionEnd(setId.namespace());
+        long incarnation = request.getIncarnation();
+        if (info != null) {
+            incarnation = info.getIncarnation();
+            processStart.raiseTime(info.getStartMicros());
         }
-    }
-
-    /** A refused join has had no effect, so its repetition is a first join, unless a later join was sent meanwhile. */
-    private void removeFirstJoinRecords() {
-        ShardRegistry registry = session.getContext().getShardRegistry();
-        ShardRegistry.NamespaceInstanceId key =
-                new ShardRegistry.NamespaceInstanceId(setId.namespace(), join.getInstanceId());
-        if (equals(registry.latestMemberships.get(key))) {
-            registry.incarnations.remove(getInstanceId());
-            registry.processStarts.remove(getInstanceId());
-        }
-    }
-
-    private boolean hasJoinFailed() {
-        return isAbandoned || (joined.hasFired() && !isMember);
-    }
-
-    private boolean precludesFirstJoin() {
-        return (!hasLeftInOrder && (isMember || !joined.hasFired()))
-                || session.getContext().getShardRegistry().replacedInstanceIds.contains(join.getInstanceId());
-    }
-
-    /** Returns false if that needs the result of an earlier join. The join is then sent after that. */
-    private boolean tryInheritIncarnation() {
-        ShardRegistry registry = session.getContext().getShardRegistry();
-        ShardRegistry.NamespaceInstanceId key =
-                new ShardRegistry.NamespaceInstanceId(setId.namespace(), join.getInstanceId());
-        DefaultShardMembership earlier = registry.latestMemberships.get(key);
-        while (earlier != null && earlier.hasJoinFailed() && earlier.incarnationSource != null) {
-            earlier = earlier.incarnationSource;
-        }
-        if (earlier != null && !earlier.hasLeftInOrder && !getIncarnations().containsKey(getInstanceId())) {
-            if (!earlier.joined.hasFired()) {
-                earlier.joined.addListener(failure -> sendJoin());
-                return false;
-            }
-            if (earlier.isMember || earlier.replaced) {
-                setIncarnation(Objects.requireNonNull(getIncarnations().get(earlier.getInstanceId())));
+        if (!isRefused) {
+            getRegistry()
+                    .recordJoin(
+                            getInstanceId(),
+                            processStart,
+                            incarnation == 0 ? session.getReference().getGeneration() : incarnation);
+            if ((info != null && !isAbandoned) || hasLeftInOrder) {
+                processStart.recordMembership(this);
             }
         }
-        boolean isNewNamespace = earlier == null
-                || (earlier.hasJoinFailed() && !getIncarnations().containsKey(getInstanceId()));
-        if (isNewNamespace && registry.replacedInstanceIds.contains(join.getInstanceId())) {
-            // Namespaces share no order, so this process ranks last in a new one.
-            setIncarnation(1);
-        }
-        incarnationSource = earlier != null && !earlier.hasLeftInOrder && earlier.precludesFirstJoin() ? earlier : null;
-        registry.latestMemberships.put(key, this);
-        return true;
+        processStart.endJoin(request, setId.namespace(), /* isAccepted= */ info != null);
+    }
+
+    private static boolean isReplacement(Failure failure) {
+        return failure.getCode() == FailureCode.ALREADY_EXISTS
+                && failure.getMessage().startsWith("instance_id=");
     }
 
     private void reportJoinFailure(Failure failure) {
         leaving = true;
-        boolean isReplaced = failure.getCode() == FailureCode.ALREADY_EXISTS
-                && failure.getMessage().startsWith("instance_id=");
+        boolean isReplaced = isReplacement(failure);
         if (isReplaced) {
             reportReplacement();
         }
@@ -461,12 +405,8 @@ final class DefaultShardMembership implements ShardMembership {
 
     private void onJoinResult(CommandResult result) {
         isMember = true;
-        if (!isAbandoned) {
-            clearSources();
-        }
         if (result.hasMembership()) {
             info = result.getMembership();
-            setIncarnation(info.getIncarnation());
             leaveIfReplaced();
         } else if (ShardJoins.hasBindingOptions(join)) {
             leaving = true;
@@ -475,31 +415,16 @@ final class DefaultShardMembership implements ShardMembership {
                     "an instance id, a weight and a maximum of shards need feature level 2: upgrade all nodes"));
         }
         deliverGrants();
-        if (processStart != null) {
-            processStart.recordResult(result.getMembership().getStartMicros());
-        }
         joined.fire(null);
         continueLeave();
-    }
-
-    /** Keeps the memberships of a long-lived client from retaining all their predecessors. */
-    private void clearSources() {
-        incarnationSource = null;
-        processStartSource = null;
     }
 
     private ShardRegistry.InstanceId getInstanceId() {
         return new ShardRegistry.InstanceId(setId, join.getInstanceId());
     }
 
-    private Map<ShardRegistry.InstanceId, Long> getIncarnations() {
-        return session.getContext().getShardRegistry().incarnations;
-    }
-
-    private void setIncarnation(long incarnation) {
-        if (!join.getInstanceId().isEmpty()) {
-            getIncarnations().put(getInstanceId(), incarnation);
-        }
+    private ShardRegistry getRegistry() {
+        return session.getContext().getShardRegistry();
     }
 
     private void leaveIfReplaced() {
@@ -512,8 +437,7 @@ final class DefaultShardMembership implements ShardMembership {
 
     private void reportReplacement() {
         replaced = true;
-        clearSources();
-        session.getContext().getShardRegistry().replacedInstanceIds.add(join.getInstanceId());
+        getRegistry().replacedInstanceIds.add(join.getInstanceId());
         LoggerFactory.getLogger(DefaultShardMembership.class)
                 .info(
                         "a newer process has taken over instance id '{}' in shard set '{}'",

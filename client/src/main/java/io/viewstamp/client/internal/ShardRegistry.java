@@ -22,7 +22,7 @@ final class ShardRegistry {
 
     record InstanceId(SetId setId, String id) {}
 
-    record NamespaceInstanceId(String namespace, String id) {}
+    private record JoinRecord(ProcessStart processStart, long incarnation) {}
 
     /** What the grants of one listener in one set share, across memberships. */
     static final class ListenerState {
@@ -45,16 +45,10 @@ final class ShardRegistry {
     private final Map<SetId, IdentityHashMap<ShardListener, ListenerState>> listenersBySet = new HashMap<>();
 
     /** Kept for the life of the client, so that only its first join with an instance id displaces a newer process. */
-    final Map<InstanceId, Long> incarnations = new HashMap<>();
+    private final Map<InstanceId, JoinRecord> joinRecords = new HashMap<>();
 
-    /** The membership whose incarnation the first join of another set repeats, so that the same process wins in both. */
-    final Map<NamespaceInstanceId, DefaultShardMembership> latestMemberships = new HashMap<>();
-
-    /** Kept like {@link #incarnations}. */
-    final Map<InstanceId, ProcessStart> processStarts = new HashMap<>();
-
-    /** By instance id, the membership whose {@link ProcessStart} the first join of another set shares, in any namespace. */
-    final Map<String, DefaultShardMembership> latestMembershipsById = new HashMap<>();
+    /** By instance id, the start that the join of a further set shares, so that the same process wins in all sets. */
+    private final Map<String, ProcessStart> processStarts = new HashMap<>();
 
     /** The instance ids that a newer process has taken over, in any namespace. */
     final Set<String> replacedInstanceIds = new LinkedHashSet<>();
@@ -64,6 +58,36 @@ final class ShardRegistry {
 
     ShardRegistry(ClientContext context) {
         this.context = context;
+    }
+
+    /** Returns a new start only for a set that the client has not joined, after it has left the previous one in order. */
+    ProcessStart selectProcessStart(InstanceId instanceId) {
+        JoinRecord earlier = joinRecords.get(instanceId);
+        ProcessStart current = processStarts.get(instanceId.id());
+        if (current == null
+                || (current.hasLeftInOrder(instanceId.setId().namespace())
+                        && !replacedInstanceIds.contains(instanceId.id()))) {
+            current = earlier == null ? new ProcessStart(context.getRuntime()) : earlier.processStart();
+            processStarts.put(instanceId.id(), current);
+        }
+        return earlier == null ? current : earlier.processStart();
+    }
+
+    /** Returns the incarnation for a join; 0 lets the namespace assign one. */
+    long getIncarnation(InstanceId instanceId, ProcessStart processStart) {
+        JoinRecord earlier = joinRecords.get(instanceId);
+        if (earlier != null) {
+            return earlier.incarnation();
+        }
+        // Namespaces share no order of incarnations, so a replaced process ranks last in a new one.
+        return processStart.getIncarnation(
+                instanceId.setId().namespace(), replacedInstanceIds.contains(instanceId.id()) ? 1 : 0);
+    }
+
+    void recordJoin(InstanceId instanceId, ProcessStart processStart, long incarnation) {
+        joinRecords.put(instanceId, new JoinRecord(processStart, incarnation));
+        processStarts.put(instanceId.id(), processStart);
+        processStart.recordIncarnation(instanceId.setId().namespace(), incarnation);
     }
 
     /** The caller must add a holder with the result, which is dropped with its last holder. */

@@ -6,12 +6,15 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes with one instance id, which each join a shard set in two namespaces. */
 class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardListener {
@@ -95,7 +98,6 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     @Test
-    @ExpectedFailure("After refused concurrent first joins, two processes can replace each other")
     void oneProcessWinsAfterRefusedConcurrentJoins() {
         startCluster();
         cluster.run(primary, Requests.create(OTHER_NAMESPACE));
@@ -120,10 +122,10 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
         assertThat(second.isReplaced()).as("replaced in the second set").isEqualTo(first.isReplaced());
     }
 
-    @Test
-    @ExpectedFailure("After a first join with an ended session, two processes can replace each other")
-    void oneProcessWinsAfterAFirstJoinWithAnEndedSession() {
-        startCluster();
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oneProcessWinsAfterAFirstJoinWithAnEndedSession(int featureLevel) {
+        startCluster(NodeOptions.DEFAULT.withFeatureLevel(featureLevel));
         ScriptedClient other = new ScriptedClient(cluster, "other");
         Session revoked = openSession(client, ScriptedClient.NAMESPACE);
         other.await(other.namespace.revokeSessionAsync(revoked.getId()));
@@ -138,6 +140,75 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
         cluster.runForMillis(2000);
 
         assertThat(second.isReplaced()).as("replaced in the second set").isEqualTo(first.isReplaced());
+    }
+
+    @Test
+    void successorWinsAfterRefusedConcurrentJoinsAtLevelTwo() {
+        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        cluster.run(primary, Requests.create(OTHER_NAMESPACE));
+        List<String> namespaces = List.of(ScriptedClient.NAMESPACE, OTHER_NAMESPACE);
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        List<Session> sessions = namespaces.stream()
+                .map(namespace -> openSession(successor, namespace))
+                .toList();
+        List<ShardMembership> predecessors = namespaces.stream()
+                .map(namespace -> joinShardSet(client, namespace))
+                .toList();
+        List<CompletableFuture<ShardMembership>> refused = sessions.stream()
+                .map(session -> startJoin(successor, session, "routes", 8))
+                .toList();
+        cluster.waitUntil(
+                "both joins are refused", () -> refused.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+
+        assertTakeover(
+                predecessors,
+                sessions.stream()
+                        .map(session -> successor.await(startJoin(successor, session)))
+                        .toList());
+    }
+
+    @Test
+    void successorWinsAfterAFirstJoinWithAnEndedSession() {
+        startCluster();
+        assertTakeoverAfterEndedSession();
+    }
+
+    @Test
+    @ExpectedFailure("Below feature level 3, a successor whose first join finds its session ended can be replaced")
+    void successorWinsAfterAFirstJoinWithAnEndedSessionAtLevelTwo() {
+        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        assertTakeoverAfterEndedSession();
+    }
+
+    private void assertTakeoverAfterEndedSession() {
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        Session revoked = openSession(successor, ScriptedClient.NAMESPACE);
+        ShardMembership predecessor = joinShardSet(client, ScriptedClient.NAMESPACE);
+        client.await(client.namespace.revokeSessionAsync(revoked.getId()));
+        cluster.waitUntil("the join has failed", startJoin(successor, revoked)::isCompletedExceptionally);
+
+        assertTakeover(List.of(predecessor), List.of(joinShardSet(successor, ScriptedClient.NAMESPACE)));
+    }
+
+    @Test
+    @ExpectedFailure("Below feature level 3, a predecessor's join in a further namespace can displace its successor")
+    void predecessorDisplacesNobodyInAFurtherNamespaceAtLevelTwo() {
+        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        assertTakeoverInFurtherNamespace();
+    }
+
+    @Test
+    void predecessorDisplacesNobodyInAFurtherNamespace() {
+        startCluster();
+        assertTakeoverInFurtherNamespace();
+    }
+
+    private void assertTakeoverInFurtherNamespace() {
+        cluster.run(primary, Requests.create(OTHER_NAMESPACE));
+        joinShardSet(client, ScriptedClient.NAMESPACE);
+        ShardMembership successor = joinShardSet(new ScriptedClient(cluster, "successor"), OTHER_NAMESPACE);
+
+        assertTakeover(List.of(joinShardSet(client, OTHER_NAMESPACE)), List.of(successor));
     }
 
     private ScriptedClient startSuccessorWithClockBehind() {
