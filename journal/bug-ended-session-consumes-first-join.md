@@ -13,3 +13,7 @@ Repeating the join as a first join was rejected by reading: a predecessor whose 
 Below feature level 3 the nodes ignore the times, and the sessions' order still decides.
 
 **Test.** `ShardOptionsTest.repetitionOfAFirstJoinWhoseSessionHadEndedIsOrderedByItsTime` failed without the fix.
+
+**Open below feature level 3.** Released nodes offer only a first join, which displaces anyone, and an incarnation, which the failed join did not obtain.
+In `TakeoverAcrossNamespacesTest`, `successorWinsAfterAFirstJoinWithAnEndedSessionAtLevelTwo` and `predecessorDisplacesNobodyInAFurtherNamespaceAtLevelTwo` are expected to fail.
+The same cases pass at level 3.

@@ -11,5 +11,6 @@ so both processes were replaced.
 
 **Test.** `ShardContinuityTest.processWithAnOlderSessionReturnsAfterAnUnansweredFirstJoin` failed without the fix.
 
-**Open.** If the successor's clock is also behind by more than its predecessor's age, the first join has raised its start time too, and it is still refused.
-`processWhoseClockIsBehindReturnsAfterAnUnansweredFirstJoin` is expected to fail. A fix needs the first join's generation and time in the snapshot.
+**With a clock that is behind** by more than the predecessor's age, the first join had raised the start time too, and the process was still refused. The worker now also keeps
+the time that the first join sent, and recognizes its process by either. That costs one number per worker, also in a snapshot of level 3. Other sets do not know the raised time until
+the process has rejoined this one. `processWhoseClockIsBehindReturnsAfterAnUnansweredFirstJoin` and `processThatIsOrderedByTimeKeepsItsRaisedStartTime` failed without this fix.

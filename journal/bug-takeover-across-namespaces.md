@@ -29,4 +29,4 @@ These alternatives were examined, and none was built:
 | The age of each process, by its monotonic clock | A join that a pause or a partition delays understates the age, so a predecessor would displace its successor without any clock error. |
 | A counter in the catalog | Correct, but no worker with an instance id could start while the catalog is down. |
 
-Until then, a successor avoids the bug by first joining a set that its predecessor has.
+Until then, a successor avoids the bug by first joining a set in a namespace where its predecessor has one.
