@@ -28,8 +28,19 @@ A second look tried three more ideas:
 | n2 keeps its watermark if it holds n1's deposit, which shows a planned stop | A pod that was evicted and is pending has left the same deposit. Replacing n2's pod would then stop the group. |
 | n2 keeps both proofs, and n3 confirms only a process that shows the watermark gone | A new boot id shows that on the same machine only. A new container cannot show it. |
 
+The argument covers every protocol, whatever evidence the stopping nodes exchange and keep. When n2 stops, it cannot know which history follows, so it leaves the same
+disk and tmpfs in both, under the same boot id and directory identity. n1 stopped earlier. Only n3 and the copy act afterwards, and neither can write to those two machines.
+n1 and n2 thus restart with identical inputs. The argument assumes only that a copy may resume elsewhere with n3 alone.
+
 A node that starts more than 3 s before its witnesses also needs recovery. It cannot keep waiting, because they may never return, and it must listen
-for a group recovery or `node remove --lost`. A confirmation after its replicas have begun to recover might be made safe, but was not built.
+for a group recovery or `node remove --lost`. A confirmation after its replicas have begun to recover might be made safe, but was not built. It needs all of these:
+
+- The storage reports, per group, whether it would be current at the confirmed position.
+- Handshakes name the old run until the claim is decided, because a witness forgets a deposit when it sees another run.
+- The claim ends with its run, and the replica returns to its stored mode only if it has neither chosen an incarnation nor entered an epoch.
+
+**Deposits outlast a downgrade of their witness,** because earlier releases ignore the file. By reading, that is safe. Such a release confirms none of them, so
+each is still confirmed at most once. The witness is then one that [missed a run](bug-obsolete-disk-resumes.md).
 
 **Tests.** `SequentialStopTest`, which failed before. `majorityWithoutTheLastNodeServes` and `majorityServesIfTheLastNodeStartsLate` are expected to fail.
 
