@@ -21,7 +21,6 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.DiskFault;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
-import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import io.viewstamp.testkit.proxy.LinkFault;
 import java.time.Duration;
@@ -150,19 +149,28 @@ class ResourceFailureTest {
         Leadership leadership = session.campaign("listing", "");
         writeFirstAndLastKey(0);
 
-        // Every listing must be consistent, but one can end before this thread has written.
-        Polling.waitUntil("a write between the pages of a listing", Duration.ofMinutes(1), () -> {
-            CompletableFuture<Page> listing = namespace.listAsync("large/");
+        // The delay makes the listing last for seconds on any machine, so that it cannot end before the first write.
+        cluster.getProxy()
+                .setFaultBothWays(
+                        List.of("reader"), List.of(FaultProxy.ANY), LinkFault.ofDelay(Duration.ofMillis(200)));
+        try (ViewstampClient reader = cluster.newProxiedClientBuilder("reader")
+                .timeout(Duration.ofMinutes(1))
+                .build()) {
+            CompletableFuture<Page> listing = reader.getNamespace("default").listAsync("large/");
             for (int round = 1; !listing.isDone(); round++) {
                 writeFirstAndLastKey(round);
             }
+
             List<Entry> entries = listing.join().entries();
             assertThat(entries.size()).isEqualTo(52);
             assertThat(entries.getLast().valueString())
                     .isEqualTo(entries.getFirst().valueString());
-            return namespace.get("large/z").orElseThrow().modRevision()
-                    > listing.join().revision();
-        });
+            assertThat(namespace.get("large/z").orElseThrow().modRevision())
+                    .as("a write happened between the pages")
+                    .isGreaterThan(listing.join().revision());
+        } finally {
+            cluster.getProxy().heal();
+        }
         for (int sizeBytes : List.of(Limits.MAX_VALUE_BYTES + 1, 2 * Limits.MAX_REQUEST_BYTES)) {
             assertThatThrownBy(() -> namespace.put("oversized", "v".repeat(sizeBytes)))
                     .isInstanceOf(InvalidArgumentException.class);

@@ -133,12 +133,6 @@ class MonitoringTest {
         return page.get();
     }
 
-    /** Gossip and the replicas detect a fault independently, so one metric does not imply another. */
-    private static void waitForPositiveValue(LocalNode node, String series) {
-        Polling.waitUntil(
-                series + " to be positive", TIMEOUT, () -> scrapeSeries(node).get(series) > 0);
-    }
-
     @Test
     void everyMetricOfTheExampleAlertsExists() throws IOException {
         List<String> selectors = Pattern.compile("\\b(viewstamp|jvm|process)_\\w+(\\{code=\"\\w+\"})?")
@@ -227,7 +221,7 @@ class MonitoringTest {
             acquired.await();
             LocalNode node = cluster.getNodes().getLast();
 
-            assertThat(waitForPage(node, "/namespace?name=default", "2 shards"))
+            assertThat(waitForPage(node, "/namespace?name=default", "<h2>Elections</h2>"))
                     .contains(
                             "&#39;&#62;&#60;img src=x&#62;&#38;{}: 2 shards",
                             "&#60;script&#62;alert(1)&#60;/script&#62;\\u001b<td>owned",
@@ -324,7 +318,7 @@ class MonitoringTest {
     }
 
     @Test
-    void reportsAnOutageAndItsEnd() {
+    void reportsAnOutageAndItsEnd() throws InterruptedException {
         LocalNode first = cluster.findPrimary("default");
         List<LocalNode> others =
                 cluster.getNodes().stream().filter(node -> !node.equals(first)).toList();
@@ -335,17 +329,24 @@ class MonitoringTest {
         cluster.getClient().getNamespace("default").put("during", "outage");
         waitForValue(survivor, "viewstamp_nodes{state=\"dead\"}", 1);
         waitForReadiness(survivor, 200);
-        waitForPositiveValue(survivor, "viewstamp_view_changes_total");
-        waitForPositiveValue(survivor, "viewstamp_groups_degraded");
-        waitForPage(survivor, "/", "Node " + first.getName() + " is dead", "degraded");
+        assertThat(scrapeSeries(survivor).get("viewstamp_view_changes_total")).isPositive();
+        assertThat(scrapeSeries(survivor).get("viewstamp_groups_degraded")).isPositive();
+        assertThat(getPath(survivor, "/").body()).contains("Node " + first.getName() + " is dead", "degraded");
 
         second.kill();
+        // Gossip and the replicas detect a fault independently.
+        Polling.waitUntil(
+                "a group without a majority",
+                TIMEOUT,
+                () -> scrapeSeries(survivor).get("viewstamp_groups_without_majority") > 0);
         waitForValue(survivor, "viewstamp_primaries", 0);
         waitForReadiness(survivor, 503);
+        // The listener reuses the result of each query for 500 ms.
+        Thread.sleep(500);
         assertThat(getPath(survivor, "/live").status()).isEqualTo(200);
-        waitForPositiveValue(survivor, "viewstamp_groups_not_serving");
-        waitForPositiveValue(survivor, "viewstamp_groups_without_majority");
-        waitForPage(survivor, "/", "not ready: its replica of", "Not serving:", "force-recover");
+        assertThat(scrapeSeries(survivor).get("viewstamp_groups_not_serving")).isPositive();
+        assertThat(getPath(survivor, "/").body())
+                .contains("not ready: its replica of", "Not serving:", "force-recover");
 
         first.deleteRuntimeDirectory();
         first.start();
@@ -353,7 +354,7 @@ class MonitoringTest {
         assertThat(getPath(first, "/ready").status()).isEqualTo(503);
         second.start();
         cluster.getNodes().forEach(node -> waitForReadiness(node, 200));
-        waitForPositiveValue(first, "viewstamp_recoveries_total");
+        assertThat(scrapeSeries(first).get("viewstamp_recoveries_total")).isPositive();
         waitForValue(survivor, "viewstamp_groups_not_serving", 0);
         cluster.waitUntilHealthy();
     }
