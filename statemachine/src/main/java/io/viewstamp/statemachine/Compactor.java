@@ -82,7 +82,7 @@ final class Compactor {
             boolean isPinned = pins.getOldestPinnedRevision() != HistoryPins.NO_REVISION;
             long excessBytes = isPinned ? deletedBytes : getDeletedBytes(RECENT_SAMPLE_COUNT);
             // The limit has grown by a part of what the deletion has freed, so half of it counts as included.
-            long addedBytes = Math.max(0, excessBytes - limits.pinnedBytes() / 2);
+            long addedBytes = limits.keepsDeletedKeys() ? Math.max(0, excessBytes - limits.pinnedBytes() / 2) : 0;
             targetRevision = Math.max(targetRevision, findCompactionTarget(limits.pinnedBytes(), addedBytes));
         }
         targetRevision = Math.min(targetRevision, protectedRevision);

@@ -7,12 +7,24 @@ package io.viewstamp.statemachine;
  * @param oldBytes for history of any age within the maximum
  * @param recentBytes for the history of the last {@link NamespaceOptions#getRecentHistoryMillis}
  * @param pinnedBytes for history that a reader needs
+ * @param keepsDeletedKeys recently deleted keys may exceed the limits
  */
-public record HistoryLimits(long oldBytes, long recentBytes, long pinnedBytes) {
+public record HistoryLimits(long oldBytes, long recentBytes, long pinnedBytes, boolean keepsDeletedKeys) {
     public static final HistoryLimits UNLIMITED = new HistoryLimits(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    public HistoryLimits(long oldBytes, long recentBytes, long pinnedBytes) {
+        this(oldBytes, recentBytes, pinnedBytes, true);
+    }
+
+    public HistoryLimits withKeepsDeletedKeys(boolean keepsKeys) {
+        return new HistoryLimits(oldBytes, recentBytes, pinnedBytes, keepsKeys);
+    }
 
     public HistoryLimits limitTo(long maxBytes) {
         return new HistoryLimits(
-                Math.min(oldBytes, maxBytes), Math.min(recentBytes, maxBytes), Math.min(pinnedBytes, maxBytes));
+                Math.min(oldBytes, maxBytes),
+                Math.min(recentBytes, maxBytes),
+                Math.min(pinnedBytes, maxBytes),
+                keepsDeletedKeys);
     }
 }

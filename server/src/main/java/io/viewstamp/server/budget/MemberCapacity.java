@@ -59,6 +59,10 @@ public final class MemberCapacity {
         }
     }
 
+    public boolean isReachable() {
+        return reachable;
+    }
+
     public void setReachable(boolean reachable) {
         this.reachable = reachable;
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupBudget {
     static final int ENTRY_OVERHEAD_BYTES = 64;
     private static final long NO_TRANSFER = Long.MIN_VALUE;
+    private static final long AVAILABLE = Long.MIN_VALUE;
+    private static final long UNAVAILABLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int STREAM_BYTES = 1024;
 
     /** The window of a group whose log is pinned by a transfer, on a node that is short of memory. */
@@ -36,6 +38,7 @@ final class GroupBudget {
     private final TransferMonitor transfers = new TransferMonitor();
     private final ListingThrottle listings = new ListingThrottle();
     private long primaryTransferNanos = NO_TRANSFER;
+    private long unavailableSinceNanos = AVAILABLE;
     private long executedBytes;
     private long streamBytes;
 
@@ -123,11 +126,13 @@ final class GroupBudget {
                 + checkpoints.getRewriteBytes(replica)
                 + entryFilter.getUnexecutedBytes();
 
-        // No compaction reaches a stuck replica, and its history must not keep the window of the other groups closed.
+        // History that no compaction reaches must not keep the window of the other groups closed.
         boolean isStuck = isStuck();
+        long excessBytes = measureExcessHistoryOfUnavailableGroup(historyBytes, primary);
+        long uncompactableBytes = isStuck ? historyBytes : excessBytes;
         ReplicaUsage usage = new ReplicaUsage(
-                stateBytes + streamBytes + (isStuck ? historyBytes : 0),
-                isStuck ? 0 : historyBytes,
+                stateBytes + streamBytes + uncompactableBytes,
+                historyBytes - uncompactableBytes,
                 replica.getLogBytes() + obsoleteBytes,
                 transientBytes);
         account.update(
@@ -148,6 +153,21 @@ final class GroupBudget {
         if (state.isServing() && ledger.cannotFreeLog()) {
             requestPrimaryTransfer();
         }
+    }
+
+    /** Returns the history beyond its limit if the group has been unable to commit for a while, and otherwise 0. */
+    private long measureExcessHistoryOfUnavailableGroup(long historyBytes, String primary) {
+        long nowNanos = group.getNanoTime();
+        if (historyBytes == 0 || (!primary.isEmpty() && group.getCapacity().isMajorityReachable())) {
+            unavailableSinceNanos = AVAILABLE;
+            return 0;
+        }
+        if (unavailableSinceNanos == AVAILABLE) {
+            unavailableSinceNanos = nowNanos;
+        }
+        return nowNanos - unavailableSinceNanos < UNAVAILABLE_TIMEOUT_NANOS
+                ? 0
+                : Math.max(0, historyBytes - ledger.getReport().getGroupHistoryBytes());
     }
 
     /** A backup that cannot free its log can stay behind, but a primary would stop the writes of its group. */

@@ -217,6 +217,23 @@ final class GroupCapacity {
         return false;
     }
 
+    /** Returns true if a member slows writes and has less than half the spare heap that compactions and checkpoints would leave. */
+    boolean hasMemberWithoutSpareHeap() {
+        for (MemberCapacity member : getMembers()) {
+            MemoryPressure pressure = member.getReport().getPressure();
+            if (pressure.getLevel() != MemoryPressure.Level.NORMAL
+                    && pressure.getAvailableWriteBytes() < pressure.getMaxWriteBytes() / 2) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isMajorityReachable() {
+        List<MemberCapacity> capacities = getMembers();
+        return capacities.stream().filter(MemberCapacity::isReachable).count() > capacities.size() / 2;
+    }
+
     /** Returns true if a member has no memory for the log of this or another group. */
     boolean hasMemberThatRefusesEntries() {
         return getMembers().stream()

@@ -243,7 +243,8 @@ final class HostedState implements ServiceContext {
         return replicaLoop
                 .getHistoryBudget()
                 .getLimits()
-                .limitTo(group.getCapacity().getHistoryLimitBytes());
+                .limitTo(group.getCapacity().getHistoryLimitBytes())
+                .withKeepsDeletedKeys(!group.getCapacity().hasMemberWithoutSpareHeap());
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Operation;
 import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.RawNamespace;
@@ -20,6 +21,7 @@ import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.MoveNamespaceRequest;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
@@ -548,6 +550,71 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThatCode(() -> client.await(
                         raw.call(Request.newBuilder().setRange(range).build())))
                 .doesNotThrowAnyException();
+    }
+
+    private Namespace createSecondNamespace() {
+        cluster.run(
+                "n3",
+                AdminRequest.newBuilder()
+                        .setCreateNamespace(CreateNamespaceRequest.newBuilder()
+                                .setNamespace("emptied")
+                                .setRequestToken(1)));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE, "emptied");
+        return client.client.getNamespace("emptied");
+    }
+
+    private void putAndDeleteValues(Namespace namespace) {
+        IntStream.range(0, 220).forEach(index -> client.await(namespace.putAsync("old" + index, VALUE)));
+        client.await(namespace.deleteAsync(KeyRange.prefix("old")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyOfADeletionWithAnIdleWatchDelaysNoNewKey(boolean isSameNamespace) {
+        startCluster(LIMITS);
+        Namespace emptied = isSameNamespace ? client.namespace : createSecondNamespace();
+        client.await(emptied.watchAsync(KeyRange.prefix("unrelated"), 0, _ -> {}));
+        putAndDeleteValues(emptied);
+        cluster.runForMillis(1000);
+        long startMillis = cluster.getNowMillis();
+
+        putValues("new", 150);
+
+        assertThat(cluster.getNowMillis() - startMillis).isLessThan(10_000);
+    }
+
+    @Test
+    void historyOfAnUnavailableNamespaceDelaysNoOverwriteInAnother() {
+        cluster = ScriptedCluster.startInitialized(5, seed);
+        cluster.restartWithLimits(LIMITS, List.of("n3"));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        client = new ScriptedClient(cluster, "worker");
+        Namespace emptied = createSecondNamespace();
+        moveNamespace("emptied", "n1", "n2", "n3");
+        moveNamespace(ScriptedClient.NAMESPACE, "n3", "n4", "n5");
+        client.put("probe", VALUE);
+        putAndDeleteValues(emptied);
+        cluster.runForMillis(500);
+        cluster.getNode("n1").kill();
+        cluster.getNode("n2").kill();
+
+        assertThatThrownBy(() -> putValues("new", 150)).hasCauseInstanceOf(QuotaExceededException.class);
+        IntStream.range(0, 100).forEach(_ -> client.put("probe", VALUE));
+
+        cluster.getNode("n1").start();
+        cluster.getNode("n2").start();
+        cluster.runForMillis(10_000);
+        putValues("new", 150);
+    }
+
+    private void moveNamespace(String name, String... nodes) {
+        cluster.run(
+                "n3",
+                AdminRequest.newBuilder()
+                        .setMoveNamespace(MoveNamespaceRequest.newBuilder()
+                                .setNamespace(name)
+                                .addAllNodes(List.of(nodes))));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE, "emptied");
     }
 
     @Test
