@@ -17,6 +17,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -45,6 +47,7 @@ public final class Prober {
     private final Intents intents;
     private final List<String> seeds;
     private final Map<String, Probe> probes = new LinkedHashMap<>();
+    private final Set<String> replacedMembers = new HashSet<>();
     private long lastTickNanos;
     private long tickCount;
 
@@ -87,6 +90,11 @@ public final class Prober {
             messenger.send(node, Envelope.newBuilder().setEntries(suspicion));
         }
         messenger.send(node, createPing(""));
+    }
+
+    /** Keeps pinging {@code nodes} after their removal: they may return with a replaced group, and know no running node. */
+    public void addReplacedMembers(List<String> nodes) {
+        replacedMembers.addAll(nodes);
     }
 
     public void pingNeighbors() {
@@ -182,7 +190,7 @@ public final class Prober {
 
     private void pingDeadNode() {
         List<String> failedNodes = membership.getFailedNodes().stream()
-                .filter(node -> intents.getNodeIntent(node) != NodeIntent.REMOVED)
+                .filter(node -> intents.getNodeIntent(node) != NodeIntent.REMOVED || replacedMembers.contains(node))
                 .toList();
         if (!failedNodes.isEmpty() && drawRediscoveryPing(failedNodes.size())) {
             sendPing(failedNodes.get(host.getRandom().nextInt(failedNodes.size())));

@@ -448,7 +448,9 @@ public final class GossipManager implements Manager {
                 intents.applyEntry(entry.getTarget());
                 GroupDescriptor replaced = directory.findDescriptor(
                         Math.max(previousReplacedId, entry.getTarget().getReplacedGroupId()));
-                if (replaced != null && !replaced.deleted()) {
+                if (replaced != null && replaced.deleted()) {
+                    prober.addReplacedMembers(replaced.members());
+                } else if (replaced != null) {
                     host.onGroupChanged(replaced);
                 }
                 if (directory.getOwnGroupIds().contains(entry.getTarget().getGroupId())) {
@@ -465,6 +467,9 @@ public final class GossipManager implements Manager {
         GroupDescriptor group = directory.applyEntry(entry);
         if (created || group.deleted()) {
             coordinator.onGroupCreatedOrDeleted();
+        }
+        if (group.deleted() && (group.isCatalog() || !intents.getSuccessorIds(group.groupId()).isEmpty())) {
+            prober.addReplacedMembers(group.members());
         }
         if (created && !group.deleted()) {
             selector.releaseReservation(group.namespace());

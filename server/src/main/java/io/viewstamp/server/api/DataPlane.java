@@ -20,6 +20,9 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Sets or changes the address of {@code node}. Connections open on first use and close when long unused. */
     void setPeerAddress(String node, String address);
 
+    /** While {@code removed} is true, no connection from this node makes an empty {@code node} join the cluster. */
+    void setPeerRemoved(String node, boolean removed);
+
     /** Publishes the failure detector's verdict to all replicas. A node is reachable until stated otherwise. */
     void setReachable(String node, boolean reachable);
 

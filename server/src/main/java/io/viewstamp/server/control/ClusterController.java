@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import io.viewstamp.management.NodeIntent;
 import java.util.random.RandomGenerator;
 
 /** The control plane of one node: wires the manager, the catalog and the request handlers to the data plane. */
@@ -277,6 +278,7 @@ public final class ClusterController implements ControlPlane {
         /** Routes contain addresses, so they change when a member's address does. */
         @Override
         public void onMemberChanged(Member member) {
+            dataPlane.setPeerRemoved(member.name(), member.intent() == NodeIntent.REMOVED);
             if (!member.address().equals(addressesByNode.put(member.name(), member.address()))) {
                 for (GroupDescriptor descriptor : manager.getDescriptors()) {
                     if (descriptor.members().contains(member.name())) {

@@ -94,6 +94,11 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public void setPeerRemoved(String node, boolean removed) {
+        transport.setRemoved(node, removed);
+    }
+
+    @Override
     public void setPeerAddress(String node, String address) {
         String previous = transport.getAddress(node);
         transport.setAddress(node, address);

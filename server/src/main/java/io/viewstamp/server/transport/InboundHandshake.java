@@ -111,8 +111,8 @@ final class InboundHandshake implements ChannelListener {
             refuse(reply, FailureCode.UNAVAILABLE, "replication needs a cluster id on both nodes");
         } else if (reply.getClusterId() == 0
                 && hello.getClusterId() != 0
-                && hello.getExpectedNodeName().isEmpty()) {
-            // The peer knows only this address, which may have belonged to a seed of its cluster.
+                && (hello.getExpectedNodeName().isEmpty() || hello.getPeer().getExpectedNodeRemoved())) {
+            // This address may have belonged to a seed or to a removed node of the peer's cluster.
             String problem = "node " + reply.getNodeName() + " joins cluster_id="
                     + Transport.formatClusterId(hello.getClusterId()) + " only through its own seeds";
             logRefusal(problem, problem);

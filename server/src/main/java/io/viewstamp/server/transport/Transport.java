@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The loops, addresses and connections of one run of a node. Each method names the loop that may call it. */
@@ -35,6 +36,7 @@ public final class Transport {
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<String, Integer> featureLevels = new ConcurrentHashMap<>();
     private final Map<String, PeerActivity> activities = new ConcurrentHashMap<>();
+    private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
     private final LogThrottle logThrottle = new LogThrottle();
     private final WitnessTable witnessTable = new WitnessTable();
     private volatile int clusterFeatureLevel = FeatureLevel.UNKNOWN;
@@ -122,6 +124,15 @@ public final class Transport {
     public void setAddress(String node, String address) {
         if (!address.equals(addresses.put(node, address))) {
             postToAllLoops(connections -> connections.retryNow(node));
+        }
+    }
+
+    /** Control loop. */
+    public void setRemoved(String node, boolean removed) {
+        if (removed) {
+            removedNodes.add(node);
+        } else {
+            removedNodes.remove(node);
         }
     }
 
@@ -240,6 +251,7 @@ public final class Transport {
                         .setAdvertisedAddress(settings.advertisedAddress)
                         .setPurpose(purpose)
                         .setRunId(runId)
+                        .setExpectedNodeRemoved(removedNodes.contains(expectedNode))
                         .setLoopIndex(loop.getIndex())
                         .setLoopCount(loops.size() - 1))
                 .build();

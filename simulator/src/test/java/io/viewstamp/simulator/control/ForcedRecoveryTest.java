@@ -216,6 +216,42 @@ class ForcedRecoveryTest {
     }
 
     @Test
+    void removedMembersOfAReplacedGroupLearnOfItFromNodesThatTheyDoNotKnow() {
+        assertRefusalByRemovedMembers(10_000);
+    }
+
+    @Test
+    @ExpectedFailure("Returning members that are a majority of the nodes they know serve until a later node contacts them")
+    void removedMembersOfAReplacedGroupRefuseClientsBeforeAnyContact() {
+        assertRefusalByRemovedMembers(0);
+    }
+
+    /** The returning n1 and n2 know only n3, which is down. No link is broken. */
+    private static void assertRefusalByRemovedMembers(long delayMillis) {
+        for (long seed = 1; seed <= 5; seed++) {
+            ScriptedCluster cluster = ScriptedCluster.startInitialized(3, seed);
+            long groupId = createNamespaceAndKillMajority(cluster);
+            List.of("n4", "n5").forEach(node -> cluster.addNode(node, List.of("n3")));
+            cluster.runForMillis(10_000);
+            List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
+            List.of("n1", "n2").forEach(node -> cluster.run("n3", Requests.remove(node, false)));
+            cluster.run("n3", Requests.forceRecovery("default"));
+            cluster.getNode("n3").kill();
+            cluster.runForMillis(60_000);
+
+            List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+            cluster.runForMillis(delayMillis);
+
+            for (int attempt = 0; attempt < 50; attempt++) {
+                cluster.runForMillis(20);
+                assertThat(cluster.offer(groupId, List.of("n1", "n2"), Requests.put("key", "lost")).hasFailure())
+                        .as("the replaced group refuses with seed=%d", seed)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
     void groupAmongAMinorityOfTheNodesServesAfterARollingRestart() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(7, 1);
         long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))

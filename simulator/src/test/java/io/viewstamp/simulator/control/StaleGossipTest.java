@@ -75,6 +75,27 @@ class StaleGossipTest {
     }
 
     @Test
+    void emptyNodeWithTheNameOfARemovedNodeJoinsOnlyThroughItsOwnSeeds() {
+        cluster.addNode("n7", List.of("n1"));
+        cluster.runForMillis(2_000);
+        cluster.getNode("n7").kill();
+        cluster.run("n1", Requests.remove("n7", false));
+        cluster.runForMillis(30_000);
+        cluster.addNode("n7", List.of("n7"));
+
+        for (String node : List.of("n1", "n2", "n3", "n4")) {
+            cluster.getNode(node).kill();
+            cluster.getNode(node).start();
+            cluster.runForMillis(10_000);
+        }
+
+        assertThat(cluster.getStatus("n7").getClusterId()).isZero();
+        cluster.getNode("n7").kill();
+        cluster.addNode("n7", List.of("n1"));
+        cluster.waitUntil("n7 has joined", () -> cluster.getStatus("n1").getNodes(6).getState().equals("alive"));
+    }
+
+    @Test
     void emptyNodeAtTheAddressOfASeedJoinsOnlyThroughItsOwnSeeds() {
         cluster.addNode("n7", List.of("n1", "staging"));
         cluster.runForMillis(2_000);
