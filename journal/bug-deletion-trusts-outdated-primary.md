@@ -9,11 +9,12 @@
 - The catalog takes the wait from an upgraded member that has executed the seal, and waits until there is one.
 - It refuses the deletion beforehand if no upgraded member is reachable.
 - A node refuses to forward the deletion if neither the catalog's nor the namespace's primary is upgraded.
+- The catalog refuses to recover or delete a lost namespace whose best survivor is not upgraded, also if that has only uncommitted entries.
 
-**Still open.** If the node that is asked and both primaries are of earlier releases, no node of this release takes part in the decision. Such a primary or survivor also
-computes the delay of a backup or a lost namespace: 0.1.0 reports none, so 60 s apply, and 0.2.0 counts TTLs up to 5 minutes.
+**Still open.** If the node that is asked and both primaries are of earlier releases, no node of this release takes part in the decision. Such a primary also
+computes the delay of a backup, as such a survivor does for such a catalog: 0.1.0 reports none, so 60 s apply, and 0.2.0 counts TTLs up to 5 minutes.
 
-**Tests.** `LockReplacementTest.deletionOfANamespaceWithSessionsIsRefusedWhileNoMemberIsUpgraded` and `deletionUnderAnOutdatedPrimaryWaitsUntilAnUpgradedMemberHasExecutedTheSeal` failed before.
-`OutdatedSealsTest` supplies the result of 0.1.0.
+**Tests.** `LockReplacementTest.deletionOfANamespaceWithSessionsIsRefusedWhileNoMemberIsUpgraded` and `deletionUnderAnOutdatedPrimaryWaitsUntilAnUpgradedMemberHasExecutedTheSeal` failed before, as did
+`lostNamespaceWithSessionsIsReplacedOnlyOnceItsSurvivorIsUpgraded`. `OutdatedSealsTest` supplies the result of 0.1.0.
 
-**Cost.** During an upgrade, such a deletion needs an upgraded member, even if its sessions hold no lock.
+**Cost.** During an upgrade, such a deletion or recovery needs an upgraded member, even if its sessions hold no lock.

@@ -7,8 +7,7 @@ recovery, the lock had a second holder 100 s after its acquisition.
 the revision from its committed part. The deletion of a lost namespace did the same.
 
 **Fix.** If the best log has uncommitted entries, its node applies them to a private copy and describes that. The longer delay and the higher revision count.
-
-**Still open:** a survivor of 0.2.0 or earlier has no such call, and no reply of it reveals these entries' sessions. For it, they count as locks that the survivor [does not know](bug-lock-outlasts-replacement.md).
+A survivor of an earlier release has no such call, and [must be upgraded first](bug-deletion-trusts-outdated-primary.md).
 
 **Tests**, which failed before. In `LockReplacementTest`: `forcedRecoveryWaitsForALockInTheUncommittedLogOfItsSurvivor`, `deletionWaitsForALockInTheUncommittedLogOfItsSurvivor` and
 `forcedRecoveryKeepsAQuotaFromTheUncommittedLogOfItsSurvivor`.

@@ -14,11 +14,11 @@ import io.viewstamp.management.wire.MemberEntry;
 import io.viewstamp.management.wire.Ping;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -468,7 +468,9 @@ public final class GossipManager implements Manager {
         if (created || group.deleted()) {
             coordinator.onGroupCreatedOrDeleted();
         }
-        if (group.deleted() && (group.isCatalog() || !intents.getSuccessorIds(group.groupId()).isEmpty())) {
+        if (group.deleted()
+                && (group.isCatalog()
+                        || !intents.getSuccessorIds(group.groupId()).isEmpty())) {
             prober.addReplacedMembers(group.members());
         }
         if (created && !group.deleted()) {

@@ -6,6 +6,7 @@ import io.viewstamp.management.Manager;
 import io.viewstamp.management.ManagerHost;
 import io.viewstamp.management.ManagerSettings;
 import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeIntent;
 import io.viewstamp.management.Traffic;
 import io.viewstamp.management.node.GossipManager;
 import io.viewstamp.protocol.ClusterStatus;
@@ -37,7 +38,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import io.viewstamp.management.NodeIntent;
 import java.util.random.RandomGenerator;
 
 /** The control plane of one node: wires the manager, the catalog and the request handlers to the data plane. */

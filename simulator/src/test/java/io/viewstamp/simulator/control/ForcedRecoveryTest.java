@@ -221,7 +221,8 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("Returning members that are a majority of the nodes they know serve until a later node contacts them")
+    @ExpectedFailure(
+            "Returning members that are a majority of the nodes they know serve until a later node contacts them")
     void removedMembersOfAReplacedGroupRefuseClientsBeforeAnyContact() {
         assertRefusalByRemovedMembers(0);
     }
@@ -244,7 +245,8 @@ class ForcedRecoveryTest {
 
             for (int attempt = 0; attempt < 50; attempt++) {
                 cluster.runForMillis(20);
-                assertThat(cluster.offer(groupId, List.of("n1", "n2"), Requests.put("key", "lost")).hasFailure())
+                assertThat(cluster.offer(groupId, List.of("n1", "n2"), Requests.put("key", "lost"))
+                                .hasFailure())
                         .as("the replaced group refuses with seed=%d", seed)
                         .isTrue();
             }

@@ -503,6 +503,21 @@ class LockReplacementTest {
         assertThat(measureDeletionMillis()).isGreaterThan(40_000);
     }
 
+    @Test
+    void lostNamespaceWithSessionsIsReplacedOnlyOnceItsSurvivorIsUpgraded() {
+        assertThat(tryLock(createNamespaceDuringUpgrade("n1"), "truck/%x")).isTrue();
+        restartPrimaryAsOnlySurvivor();
+
+        for (AdminRequest.Builder request : List.of(Requests.forceRecovery("orders"), Requests.delete("orders"))) {
+            assertThat(cluster.runExpectingFailure("n1", request, FailureCode.FAILED_PRECONDITION))
+                    .contains("upgrade", "n4");
+        }
+
+        cluster.getNode("n4").setFeatureLevel(FeatureLevel.CURRENT);
+        restartPrimaryAsOnlySurvivor();
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
+    }
+
     /** The primary of the catalog is n1, and that of the namespace n4. */
     private long createNamespaceDuringUpgrade(String... upgradedNodes) {
         cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(2));

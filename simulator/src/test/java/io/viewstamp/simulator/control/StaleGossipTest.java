@@ -92,7 +92,9 @@ class StaleGossipTest {
         assertThat(cluster.getStatus("n7").getClusterId()).isZero();
         cluster.getNode("n7").kill();
         cluster.addNode("n7", List.of("n1"));
-        cluster.waitUntil("n7 has joined", () -> cluster.getStatus("n1").getNodes(6).getState().equals("alive"));
+        cluster.waitUntil(
+                "n7 has joined",
+                () -> cluster.getStatus("n1").getNodes(6).getState().equals("alive"));
     }
 
     @Test

@@ -167,7 +167,7 @@ final class ForcedRecovery {
     private CompletableFuture<NamespaceInfo> describeSurvivor(
             Optional<Survivor> survivor, Map<String, ReplicaState> replicas) {
         return survivor.map(Survivor::node)
-                .map(node -> SurvivingLogs.describeLog(context.rpc(), node, Objects.requireNonNull(replicas.get(node))))
+                .map(node -> SurvivingLogs.describeLog(context, node, Objects.requireNonNull(replicas.get(node))))
                 .orElseGet(() -> CompletableFuture.completedFuture(NamespaceInfo.getDefaultInstance()));
     }
 

@@ -134,9 +134,7 @@ final class NamespaceDeletion {
                 .thenCompose(nodes -> nodes.isEmpty()
                         ? completedFuture(NamespaceInfo.getDefaultInstance())
                         : SurvivingLogs.describeLog(
-                                context.rpc(),
-                                nodes.getFirst(),
-                                Objects.requireNonNull(replicas.get(nodes.getFirst()))))
+                                context, nodes.getFirst(), Objects.requireNonNull(replicas.get(nodes.getFirst()))))
                 .thenApply(best -> {
                     NamespaceInfo.Builder info = best.toBuilder();
                     for (ReplicaState replica : replicas.values()) {

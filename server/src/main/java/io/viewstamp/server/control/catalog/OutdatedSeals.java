@@ -7,6 +7,7 @@ import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.ReplicaState;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterSurvey;
 import java.util.List;
@@ -29,6 +30,18 @@ final class OutdatedSeals {
                         .noneMatch(node -> OutdatedCatalogGuard.isUpgraded(context, node)
                                 && context.directory().isReachable(node))) {
             throw createRefusal(FailureCode.FAILED_PRECONDITION, group, "one of its members " + group.members());
+        }
+    }
+
+    /** Fails if {@code node}, which has the best log of a lost group, could omit a lock from its successor delay. */
+    static void checkSurvivor(ControlContext context, String node, ReplicaState replica) {
+        boolean mayHaveLocks =
+                replica.getInfo().getSessionCount() > 0 || replica.getOpNumber() > replica.getCommitNumber();
+        if (mayHaveLocks && isOwnNodeUpgraded(context) && !OutdatedCatalogGuard.isUpgraded(context, node)) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "the survivor runs an earlier release, which cannot report how long its locks last; first upgrade node "
+                            + node);
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.DigestLog;
 import io.viewstamp.server.control.rpc.ControlProto.DigestLogReply;
@@ -56,13 +57,14 @@ final class SurvivingLogs {
      * Returns the info of {@code replica} with the revision, quota and successor delay of its whole log. Its commit number can
      * lag acknowledged entries, above all after a restart.
      */
-    static CompletableFuture<NamespaceInfo> describeLog(NodeRpc rpc, String node, ReplicaState replica) {
+    static CompletableFuture<NamespaceInfo> describeLog(ControlContext context, String node, ReplicaState replica) {
+        OutdatedSeals.checkSurvivor(context, node, replica);
         NamespaceInfo committed = replica.getInfo();
         if (replica.getOpNumber() <= replica.getCommitNumber()) {
             return CompletableFuture.completedFuture(committed);
         }
-        CompletableFuture<NamespaceInfo> info = rpc.call(
-                        node, Call.newBuilder().setDescribeGroupId(replica.getGroupId()), COPY_TIMEOUT_MILLIS)
+        return context.rpc()
+                .call(node, Call.newBuilder().setDescribeGroupId(replica.getGroupId()), COPY_TIMEOUT_MILLIS)
                 .thenApply(reply -> {
                     NamespaceInfo latest = reply.getGroupInfo();
                     // The holder of a lock that only an uncommitted entry ends may still rely on it.
@@ -73,12 +75,6 @@ final class SurvivingLogs {
                                     Math.max(committed.getSuccessorDelayMillis(), latest.getSuccessorDelayMillis()))
                             .build();
                 });
-        // A release up to 0.2.0 refuses the call.
-        return Futures.recover(
-                info,
-                failure -> failure.getCode() == FailureCode.INVALID_ARGUMENT
-                        ? CompletableFuture.completedFuture(committed)
-                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Uses only the proofs that follow from the logs' positions. */
