@@ -2,6 +2,7 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
@@ -577,6 +578,28 @@ class ForcedRecoveryTest {
 
         assertThat(cluster.getStatus("n4", "orders").getRemedy()).contains("force-recover");
         cluster.run("n6", Requests.forceRecovery("orders"));
+    }
+
+    @Test
+    void survivorWhoseReplicaCannotStartDoesNotCountAsEmpty() {
+        ScriptedCluster cluster = startWithCatalogApartFromReturningNodes();
+        createNamespaceAndKillMajority(cluster);
+        cluster.getNode("n3").kill();
+        cluster.getNode("n3").setReplicaRestartsFailing(true);
+        cluster.getNode("n3").start();
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+
+        for (AdminRequest.Builder request : List.of(Requests.forceRecovery("orders"), Requests.delete("orders"))) {
+            assertThat(cluster.runExpectingFailure("n4", request, FailureCode.UNAVAILABLE))
+                    .contains("node n3 has not started");
+        }
+
+        cluster.getNode("n3").setReplicaRestartsFailing(false);
+        cluster.runForMillis(70_000);
+        long groupId =
+                cluster.run("n4", Requests.forceRecovery("orders")).getRoute().getGroupId();
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
     }
 
     @Test

@@ -53,6 +53,7 @@ public final class ScriptedNode {
     private int overloadedCount;
     private int largestCommandBytes;
     private boolean checkpointDamaged;
+    private @Nullable RuntimeException restartFailure;
 
     ScriptedNode(ScriptedCluster cluster, NodeIdentity identity, SplittableRandom random) {
         this.cluster = cluster;
@@ -84,6 +85,9 @@ public final class ScriptedNode {
             @Override
             public void onProtocolEvent(long groupId, ProtocolEvent event) {
                 eventCounts.merge(event, 1, Integer::sum);
+                if (restartFailure != null && event == ProtocolEvent.RESUMED_FROM_DISK) {
+                    throw restartFailure;
+                }
             }
 
             @Override
@@ -93,7 +97,7 @@ public final class ScriptedNode {
 
             @Override
             public void onReplicaFailed(long groupId, Throwable cause) {
-                if (!(cause instanceof IOException) || !checkpointDamaged) {
+                if (!cause.equals(restartFailure) && (!(cause instanceof IOException) || !checkpointDamaged)) {
                     onInternalError(cause);
                 }
             }
@@ -237,6 +241,11 @@ public final class ScriptedNode {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("cannot read ClusterController.dataPlane", e);
         }
+    }
+
+    /** While {@code failing} is true, every stored replica throws before its first report. */
+    void setReplicaRestartsFailing(boolean failing) {
+        restartFailure = failing ? new IllegalStateException("injected failure of a replica's restart") : null;
     }
 
     public void resetConnections() {

@@ -197,6 +197,15 @@ final class ForcedRecovery {
     private static Optional<Survivor> selectSurvivor(
             ControlContext context, GroupDescriptor group, ClusterSurvey survey, List<String> rankedNodes) {
         Map<String, ReplicaState> replicas = survey.getReplicas(group.groupId());
+        for (String node : group.members()) {
+            // An empty member reports a recovering replica, so this one may have a log that it cannot start.
+            if (survey.hasReplied(node) && !replicas.containsKey(node)) {
+                throw new ControlException(
+                        FailureCode.UNAVAILABLE,
+                        "node " + node + " has not started its replica of namespace " + group.namespace()
+                                + "; see its log, and stop the node to continue without its state");
+            }
+        }
         List<Survivor> survivors = new ArrayList<>();
         for (String node : rankedNodes) {
             ReplicaState replica = Objects.requireNonNull(replicas.get(node));
