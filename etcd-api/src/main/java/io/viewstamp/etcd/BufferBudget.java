@@ -3,8 +3,10 @@ package io.viewstamp.etcd;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ResourceBudget;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Divides the node's buffer budget, so that large messages are refused before streams, and streams before small calls. */
 final class BufferBudget {
@@ -33,6 +35,8 @@ final class BufferBudget {
     private final ResourceBudget budget;
     private final AtomicLongArray usedBytesByPriority = new AtomicLongArray(Priority.values().length);
     private final AtomicLong refusalCount = new AtomicLong();
+    private final AtomicReference<CompletableFuture<Boolean>> lastRetry =
+            new AtomicReference<>(CompletableFuture.completedFuture(true));
 
     BufferBudget(ResourceBudget budget) {
         this.budget = budget;
@@ -40,6 +44,14 @@ final class BufferBudget {
 
     Reservation createReservation(Priority priority) {
         return new Reservation(priority);
+    }
+
+    /**
+     * Orders the retries that would otherwise exhaust the budget for each other. Returns the future, which completes on any event
+     * loop, of the previous retry. The caller must complete {@code retry} after that.
+     */
+    CompletableFuture<Boolean> enqueueRetry(CompletableFuture<Boolean> retry) {
+        return lastRetry.getAndSet(retry);
     }
 
     long getGuaranteedShareBytes() {

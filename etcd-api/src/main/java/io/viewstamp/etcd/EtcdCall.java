@@ -62,6 +62,10 @@ final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServerCall<
         return loopConnections.budget.createReservation(priority);
     }
 
+    BufferBudget getBudget() {
+        return loopConnections.budget;
+    }
+
     private boolean isStream() {
         return !getMethodDescriptor().getType().serverSendsOneMessage();
     }

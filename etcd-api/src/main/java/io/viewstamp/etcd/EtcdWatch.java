@@ -30,6 +30,9 @@ final class EtcdWatch {
 
     private static final ExponentialBackoff REOPEN_BACKOFF_MILLIS = new ExponentialBackoff(50, 2000);
 
+    /** A retry that receives nothing for this long lets the next one start, because its namespace may be unavailable. */
+    private static final Duration RETRY_IDLE_TIMEOUT = Duration.ofSeconds(1);
+
     private final WatchHandler stream;
     private final long id;
     private final Etcd.WatchCreateRequest request;
@@ -44,6 +47,10 @@ final class EtcdWatch {
     private final Reservation reservation;
 
     private int reopenCount;
+    private long responseCount;
+
+    /** Incomplete while other watches wait for this one; see {@link BufferBudget#enqueueRetry}. */
+    private @Nullable CompletableFuture<Boolean> currentRetry;
 
     /** Every matching event up to this revision has been received; -1 until the watch is created. */
     private long completeRevision = -1;
@@ -187,6 +194,7 @@ final class EtcdWatch {
     }
 
     private void closeNativeWatch() {
+        finishRetry();
         if (nativeWatch != null) {
             nativeWatch.close();
         }
@@ -212,9 +220,13 @@ final class EtcdWatch {
     }
 
     private void onResponse(WatchResponse response) {
+        responseCount++;
         if (response.getEventsCount() > 0 && !tryReserve(response)) {
-            onBudgetExhausted();
+            onBudgetExhausted(assembler.getSizeBytes() > 0 || response.getNextChangeIndex() != 0);
             return;
+        }
+        if (computeCompleteRevision(response) > completeRevision) {
+            finishRetry();
         }
         if (response.getEventsCount() > 0 && response.getCompleteRevision() > completeRevision) {
             reopenCount = 0;
@@ -247,7 +259,7 @@ final class EtcdWatch {
                 + (listener == null ? 0 : listener.recoveredBytes);
     }
 
-    private void onBudgetExhausted() {
+    private void onBudgetExhausted(boolean isFragmented) {
         if (assembler.getSizeBytes() > reservation.getBudgetBytes() / 2) {
             // A repetition would fail again. Only a compaction makes clients read the keys anew.
             stream.sendResponse(stream.createResponse(id, 0)
@@ -260,8 +272,47 @@ final class EtcdWatch {
             return;
         }
         reopenCount++;
-        reopenLater();
+        if (isFragmented) {
+            closeAndSchedule(this::enqueueRetry);
+        } else {
+            reopenLater();
+        }
         stream.onEventsRefused();
+    }
+
+    /** Watches that assemble large revisions at the same time can keep each other from completing any. */
+    private void enqueueRetry() {
+        CompletableFuture<Boolean> retry = new CompletableFuture<>();
+        var _ = stream.call.getBudget().enqueueRetry(retry).thenRun(() -> {
+            var _ = stream.keyspace.schedule(() -> startRetry(retry), Duration.ZERO);
+        });
+    }
+
+    private void startRetry(CompletableFuture<Boolean> retry) {
+        if (isClosed || awaitsBarrierEnd || listener != null) {
+            retry.complete(true);
+            return;
+        }
+        currentRetry = retry;
+        finishWhenIdle(retry, responseCount);
+        reopenWatch();
+    }
+
+    private void finishWhenIdle(CompletableFuture<Boolean> retry, long previousResponseCount) {
+        Runnable check = () -> {
+            if (responseCount == previousResponseCount) {
+                retry.complete(true);
+            } else if (!retry.isDone()) {
+                finishWhenIdle(retry, responseCount);
+            }
+        };
+        var _ = stream.keyspace.schedule(check, RETRY_IDLE_TIMEOUT);
+    }
+
+    private void finishRetry() {
+        if (currentRetry != null) {
+            currentRetry.complete(true);
+        }
     }
 
     /** Releases the buffers that the watches below the barrier may need to reach it. */
@@ -274,11 +325,15 @@ final class EtcdWatch {
     }
 
     /** Reads the events after {@link #completeRevision} from the history. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The task checks whether it is still needed.
     private void reopenLater() {
+        closeAndSchedule(this::reopenWatch);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task checks whether it is still needed.
+    private void closeAndSchedule(Runnable reopening) {
         closeNativeWatch();
         long delayMillis = REOPEN_BACKOFF_MILLIS.getJitteredDelay(reopenCount, ThreadLocalRandom.current());
-        stream.keyspace.schedule(this::reopenWatch, Duration.ofMillis(delayMillis));
+        stream.keyspace.schedule(reopening, Duration.ofMillis(delayMillis));
     }
 
     private void reopenWatch() {
