@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CompactRequest;
 import io.viewstamp.protocol.Compare;
@@ -9,6 +10,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.TxnOperation;
@@ -32,6 +34,16 @@ final class WriteAdmission {
     private static final int MAX_LOCK_BYTES = 2048;
 
     private static final int MIN_LARGE_DELETION_BYTES = 16 * 1024;
+
+    /** The client table takes a result of this size even beyond the reserve. It covers the longest key. */
+    private static final int MAX_SMALL_RESULT_BYTES = 8 * 1024;
+
+    /** Fails its transaction in the same way as {@link #FAILING_COMMAND}. */
+    private static final RangeRequest FAILING_READ = RangeRequest.newBuilder()
+            .setKey(ByteString.copyFrom(new byte[1]))
+            .setRevision(Long.MAX_VALUE)
+            .setCountOnly(true)
+            .build();
 
     /** Fails on every release, and is stored as the result of its request number. */
     static final Command FAILING_COMMAND = Command.newBuilder()
@@ -60,6 +72,20 @@ final class WriteAdmission {
         WriteCost cost = estimateCost(write);
         // Deleting a namespace needs writes to the catalog.
         String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
+        if (shortage != null && !enlargesState(command)) {
+            if (cost.getResultBytes() <= MAX_SMALL_RESULT_BYTES) {
+                shortage = null;
+            } else if (command.hasTxn()
+                    && !containsOperation(
+                            command.getTxn(), operation -> operation.getPut().getReturnPrevious())) {
+                // Only the execution shows whether a branch with a read runs.
+                lastRefusal = createRefusal(shortage);
+                entry.setWrite(
+                        write.toBuilder().setCommand(command.toBuilder().setTxn(replaceReads(command.getTxn()))));
+                cost = estimateCost(entry.getWrite());
+                shortage = null;
+            }
+        }
         if (shortage == null) {
             shortage = context.findExecutionShortage(cost.getBytes());
         }
@@ -75,6 +101,37 @@ final class WriteAdmission {
             entry.setRefusal(lastRefusal);
         }
         return estimateCost(entry.getWrite());
+    }
+
+    /** For a command with growth: returns false if that consists only of its cached result. */
+    private boolean enlargesState(Command command) {
+        return switch (command.getBodyCase()) {
+            case PUT -> estimateRecordGrowth(command.getPut(), true) > 0;
+            case TXN ->
+                containsOperation(
+                        command.getTxn(),
+                        operation -> operation.hasPut() && estimateRecordGrowth(operation.getPut(), true) > 0);
+            default -> true;
+        };
+    }
+
+    /** Replaces each read whose result may be large with {@link #FAILING_READ}. */
+    private static TxnRequest replaceReads(TxnRequest txn) {
+        TxnRequest.Builder replaced = txn.toBuilder();
+        for (List<TxnOperation.Builder> branch :
+                List.of(replaced.getSuccessBuilderList(), replaced.getFailureBuilderList())) {
+            for (TxnOperation.Builder operation : branch) {
+                RangeRequest read = operation.getRange();
+                boolean isSmall = read.getCountOnly()
+                        || (read.getKeysOnly() && read.getRangeEnd().isEmpty());
+                if (operation.hasTxn()) {
+                    operation.setTxn(replaceReads(operation.getTxn()));
+                } else if (operation.hasRange() && !isSmall) {
+                    operation.setRange(FAILING_READ);
+                }
+            }
+        }
+        return replaced.build();
     }
 
     /** Returns the cost of an entry that another member has logged, and adds the entry to the backlog. */
@@ -168,7 +225,7 @@ final class WriteAdmission {
                 .build();
     }
 
-    /** Below feature level 2 the stored result of a refusal is that of {@link #FAILING_COMMAND}. */
+    /** Below feature level 2 the stored result of a refusal is that of {@link #FAILING_COMMAND}, as is that of a refused read. */
     Response translateResult(Request request, Response result) {
         boolean refused = result.getFailure().getCode() == FailureCode.FUTURE_REVISION
                 && result.getFailure().getMessage().startsWith("revision=" + Long.MAX_VALUE + " ")

@@ -77,6 +77,10 @@ final class WriteCost {
         return ENTRY_OVERHEAD_BYTES + Math.max(entryBytes, effectBytes) + Math.min(resultBytes, maxResultBytes);
     }
 
+    long getResultBytes() {
+        return resultBytes;
+    }
+
     long getSmallPutBytes() {
         return smallPutBytes;
     }
@@ -173,7 +177,8 @@ final class WriteCost {
                         | read.getMinCreateRevision()
                         | read.getMaxCreateRevision())
                 != 0;
-        if (read.getRevision() != 0) {
+        // No history reaches Long.MAX_VALUE, so that read fails at once.
+        if (read.getRevision() != 0 && read.getRevision() != Long.MAX_VALUE) {
             recordCount += state.keys.history.getChangeCount();
             resultBytes += state.keys.history.getBytesFrom(state.keys.history.findRevision(read.getRevision()));
         }

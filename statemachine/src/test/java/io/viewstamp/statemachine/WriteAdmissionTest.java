@@ -87,6 +87,58 @@ class WriteAdmissionTest {
     }
 
     @Test
+    void smallResultsNeedNoReserve() {
+        String longKey = "k".repeat(4096);
+        group.execute(put(longKey, "x".repeat(100_000)));
+        group.execute(put("small", "1"));
+        group.freeBytes = -1;
+
+        assertThat(group.execute(createConditionalWrite("small", 0, put("small", "2")))
+                        .getTxn()
+                        .getResults(0)
+                        .getRange()
+                        .getKeyValues(0)
+                        .getValue())
+                .isEqualTo(Requests.toBytes("1"));
+        Command.Builder exchange = put("small", "3");
+        exchange.getPutBuilder().setReturnPrevious(true);
+        assertThat(group.execute(exchange).getPut().hasPrevious()).isTrue();
+        Command.Builder release = createConditionalWrite(longKey, 0, delete(longKey, ""));
+        release.getTxnBuilder().getSuccessBuilder(0).getDeleteRangeBuilder().setReturnPrevious(true);
+        release.getTxnBuilder().getFailureBuilder(0).getRangeBuilder().setKeysOnly(true);
+        assertThat(group.execute(release).getTxn().getResults(0).getRange().getKeyValuesCount())
+                .isOne();
+        assertThat(group.getFailureCode(createConditionalWrite("new", 0, put("new", ""))))
+                .isEqualTo(FailureCode.QUOTA_EXCEEDED);
+    }
+
+    @Test
+    void largeReadIsRefusedOnlyIfItsBranchRuns() {
+        long revision = group.execute(put("large", "x".repeat(100_000))).getRevision();
+        group.freeBytes = -1;
+
+        Command.Builder update = createConditionalWrite("large", revision, put("large", "y".repeat(100_000)));
+        Response firstResult = group.call(writeNumbered(clientId, 1, 1, update));
+        assertThat(firstResult.getWrite().getTxn().getSucceeded()).isTrue();
+        assertThat(group.call(writeNumbered(clientId, 1, 1, update))).isEqualTo(firstResult);
+        assertThat(group.getFailureCode(writeNumbered(clientId, 2, 1, executeAll(update))))
+                .isEqualTo(FailureCode.QUOTA_EXCEEDED);
+
+        group.execute(createConditionalWrite("large", revision + 1, delete("large", "")));
+        assertThat(group.primary.getInfo().getKeyCount()).isZero();
+    }
+
+    private static Command.Builder createConditionalWrite(String key, long modRevision, Command.Builder operation) {
+        Command.Builder command = executeAll(operation);
+        command.getTxnBuilder()
+                .addComparesBuilder()
+                .setKey(Requests.toBytes(key))
+                .setModRevision(modRevision);
+        command.getTxnBuilder().addFailureBuilder().setRange(Requests.selectRange(key, ""));
+        return command;
+    }
+
+    @Test
     void compactionOfAFutureRevisionKeepsItsFailure() {
         assertThat(group.getFailureCode(compact(Long.MAX_VALUE))).isEqualTo(FailureCode.FUTURE_REVISION);
     }
