@@ -8,7 +8,7 @@
 and almost no watch completed or grew large enough to be cancelled.
 
 **Fix.** Watches that are refused within a revision retry one at a time per node, in order. A retry that receives nothing for 1 s lets the next one start.
-In one run of the tester's script, all 200 had their events within 100 s.
+In one run of the tester's script, all 200 had their events within 100 s. With a revision of 60 MB, which cannot fit, about one watch per second was cancelled.
 
 **Cost.** These retries are sequential, also if several would fit.
 

@@ -87,8 +87,8 @@ public interface ServiceContext {
         return false;
     }
 
-    /** As {@link #findMemberShortage}, for one more stream on this node. */
-    default @Nullable String findStreamShortage() {
+    /** As {@link #findMemberShortage}, for one more stream on this node. One that {@code isResumed} has a higher limit. */
+    default @Nullable String findStreamShortage(boolean isResumed) {
         return null;
     }
 

@@ -60,7 +60,9 @@ final class StreamTable {
             throw new RequestException(
                     FailureCode.LIMIT_EXCEEDED, "the namespace has its limit of " + maxStreamCount + " streams");
         }
-        String shortage = request.hasWatchGrants() ? null : context.findStreamShortage();
+        // A client reopens an established stream without a timeout.
+        boolean isResumed = request.getTimeoutMillis() == 0;
+        String shortage = request.hasWatchGrants() ? null : context.findStreamShortage(isResumed);
         if (shortage != null) {
             throw RequestException.newOverloaded(shortage);
         }

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Two replicas on one log, with a manual clock. The test decides when entries commit and confirmations arrive. */
 final class TestGroup implements ServiceContext {
@@ -113,6 +114,11 @@ final class TestGroup implements ServiceContext {
     @Override
     public String findMemberShortage(long addedBytes, boolean mayUseReserve) {
         return addedBytes - (mayUseReserve ? reserveBytes : 0) <= freeBytes ? null : "n2 lacks memory_bytes";
+    }
+
+    @Override
+    public @Nullable String findStreamShortage(boolean isResumed) {
+        return findMemberShortage(1, isResumed);
     }
 
     @Override

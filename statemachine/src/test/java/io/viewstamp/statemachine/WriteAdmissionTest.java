@@ -19,6 +19,7 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,32 @@ class WriteAdmissionTest {
                 .setModRevision(modRevision);
         command.getTxnBuilder().addFailureBuilder().setRange(Requests.selectRange(key, ""));
         return command;
+    }
+
+    @Test
+    void resumedWatchContinuesWhereANewOneIsRefused() {
+        group.freeBytes = 0;
+        group.reserveBytes = 1;
+        assertThat(group.openStream(Requests.watch("a", "", 0).setTimeoutMillis(1000))
+                        .getFailureCode())
+                .isEqualTo(FailureCode.OVERLOADED);
+        assertThat(group.openStream(Requests.watch("a", "", 0))
+                        .getOnlyResponse()
+                        .hasWatch())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("a stream that finds no memory for its resumption waits without an error")
+    void resumedWatchEndsOrContinuesDuringALastingShortage() {
+        group.freeBytes = 0;
+        FailureCode code = FailureCode.OVERLOADED;
+        for (int seconds = 0; seconds < 300 && code == FailureCode.OVERLOADED; seconds++) {
+            code = group.openStream(Requests.watch("a", "", 0)).getFailureCode();
+            group.advanceTime(1000);
+        }
+
+        assertThat(code).isNotEqualTo(FailureCode.OVERLOADED);
     }
 
     @Test

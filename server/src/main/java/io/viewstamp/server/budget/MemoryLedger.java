@@ -200,9 +200,9 @@ public final class MemoryLedger {
     }
 
     /** Returns the refusal of a further stream, or null if there is memory for it. */
-    public @Nullable String findStreamShortage() {
+    public @Nullable String findStreamShortage(boolean isResumed) {
         MemoryPlan current = plan;
-        return current.getFreeClientBytes() > 0
+        return (isResumed ? current.getFreeResumptionBytes() : current.getFreeClientBytes()) > 0
                 ? null
                 : ResourceBudget.describeRefusal(MEMORY, nodeName, current.getUsedBytes(), current.getLimitBytes());
     }

@@ -94,6 +94,11 @@ record MemoryPlan(long heapBytes, ReplicaUsage usage, long diskLogBytes) {
         return getFreeStateBytes() - getPercent(RESERVE_PERCENT) / 2;
     }
 
+    /** Returns the same for the streams that clients reopen, which leave half of the margin for catching up. */
+    long getFreeResumptionBytes() {
+        return getFreeStateBytes() + getPercent(CATCH_UP_PERCENT) / 2;
+    }
+
     /** Returns the same for the entries that a member has missed. */
     long getFreeCatchUpBytes() {
         return getPercent(MAX_STORED_STATE_PERCENT + RESERVE_PERCENT + CATCH_UP_PERCENT) - usage.stateBytes();

@@ -189,8 +189,8 @@ final class HostedState implements ServiceContext {
     }
 
     @Override
-    public @Nullable String findStreamShortage() {
-        return replicaLoop.getContext().ledger().findStreamShortage();
+    public @Nullable String findStreamShortage(boolean isResumed) {
+        return replicaLoop.getContext().ledger().findStreamShortage(isResumed);
     }
 
     @Override

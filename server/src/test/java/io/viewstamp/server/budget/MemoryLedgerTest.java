@@ -49,6 +49,16 @@ class MemoryLedgerTest {
         assertThat(100.0 * limitBytes / ((heapMebibytes - 24) * MEBIBYTE)).isCloseTo(expectedPercent, within(0.01));
     }
 
+    /** 391 MiB are just above the 80% up to which primaries admit sessions. */
+    @ParameterizedTest
+    @CsvSource({"370, true, true", "380, false, true", "391, false, true", "397, false, false"})
+    void resumedStreamFitsBeyondTheReserve(long stateMebibytes, boolean admitsNew, boolean admitsResumed) {
+        reportUsage(stateMebibytes, 0, 0);
+
+        assertThat(ledger.findStreamShortage(false) == null).isEqualTo(admitsNew);
+        assertThat(ledger.findStreamShortage(true) == null).isEqualTo(admitsResumed);
+    }
+
     @Test
     void heapBytesIncludeThePoolOfUnusedChunks() {
         reportUsage(100, 0, 0);
