@@ -179,7 +179,7 @@ list_restored_variables() {
   while IFS= read -r -d '' _entry; do
     _name=${_entry%%=*}
     [[ $_name =~ ^[A-Za-z][A-Za-z0-9_]*$ ]] || continue
-    [[ $_name != JAVA_HOME && ${!_name-} == "${_entry#*=}" ]] || restored_variables+=("$_entry")
+    [[ $_name != JAVA_HOME && -v $_name && ${!_name-} == "${_entry#*=}" ]] || restored_variables+=("$_entry")
   done </proc/$$/environ
 }
 

@@ -31,8 +31,17 @@ public final class GuardedProcess {
      * The command waits, in its own session and process group, until the watchdog is in place. $1 becomes its
      * RLIMIT_LOCKS, which Linux does not enforce: a marker that even a daemon inherits (journal/elect-watchdog.md).
      */
-    private static final String START_SCRIPT =
-            "ulimit -S -x \"$1\" 2>/dev/null || :; shift; kill -STOP $$; exec -- \"$@\"";
+    private static final String START_SCRIPT = """
+            ulimit -S -x "$1" 2>/dev/null || :
+            shift
+            for VIEWSTAMP_VARIABLE in "${!VIEWSTAMP_CALLER_@}"; do
+              unset "${VIEWSTAMP_VARIABLE#VIEWSTAMP_CALLER_}"
+              export "${VIEWSTAMP_VARIABLE#VIEWSTAMP_CALLER_}=${!VIEWSTAMP_VARIABLE}"
+              unset "$VIEWSTAMP_VARIABLE"
+            done
+            kill -STOP $$
+            exec -- "$@"
+            """;
 
     private static final long MIN_MARKER = 1L << 61;
     private static final long REAP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);

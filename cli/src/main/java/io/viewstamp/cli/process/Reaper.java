@@ -19,6 +19,29 @@ final class Reaper {
     /** bash would replace their values with its own options. */
     private static final List<String> SHELL_VARIABLES = List.of("SHELLOPTS", "BASHOPTS");
 
+    /** bash resets or removes these when it starts. The last shell restores them from VIEWSTAMP_CALLER_NAME. */
+    private static final List<String> RESET_VARIABLES = List.of(
+            "BASH",
+            "BASHPID",
+            "BASH_ARGV0",
+            "BASH_COMMAND",
+            "BASH_EXECUTION_STRING",
+            "BASH_SUBSHELL",
+            "BASH_VERSION",
+            "COMP_WORDBREAKS",
+            "EPOCHREALTIME",
+            "EPOCHSECONDS",
+            "HISTCMD",
+            "IFS",
+            "LINENO",
+            "OPTERR",
+            "OPTIND",
+            "PS1",
+            "PS2",
+            "PS4",
+            "RANDOM",
+            "SRANDOM");
+
     private static final String EXIT_CODE_PREFIX = "exit_code=";
 
     private Reaper() {}
@@ -61,6 +84,12 @@ final class Reaper {
             String value = environment.remove(name);
             if (value != null) {
                 environment.put("VIEWSTAMP_SAVED_" + name, value);
+            }
+        }
+        for (String name : RESET_VARIABLES) {
+            String value = environment.get(name);
+            if (value != null) {
+                environment.put("VIEWSTAMP_CALLER_" + name, value);
             }
         }
         Map<String, String> commandEnvironment = new HashMap<>(environment);

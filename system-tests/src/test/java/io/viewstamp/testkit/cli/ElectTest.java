@@ -240,6 +240,16 @@ class ElectTest {
     }
 
     @Test
+    void commandGetsTheVariablesThatBashResets() throws Exception {
+        Map<String, String> variables = Map.of("IFS", ":", "PS1", "a $ ", "PS2", "", "RANDOM", "-7", "OPTIND", "5");
+        Process elect = cli.startThroughLauncher(
+                variables, "elect shell-variables -- printenv " + String.join(" ", variables.keySet()));
+
+        assertThat(elect.inputReader().lines()).containsExactlyElementsOf(variables.values());
+        assertThat(elect.waitFor()).isZero();
+    }
+
+    @Test
     void childThatTheJvmInheritedIsNotEnded(@TempDir Path directory) throws Exception {
         Path output = directory.resolve("count");
         Process elect = cli.startThroughLauncher(
