@@ -8,6 +8,7 @@ import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.frontend.ClientRates;
@@ -112,6 +113,7 @@ public final class NodeInstance {
                 storage,
                 runtime.getBlockingExecutor(),
                 new RouteTable(transport),
+                new DiskReservations(),
                 new RenewalBacklog(runtime.getNanoTime()),
                 this::callControlPlane,
                 supervisor::onExitRequired);
@@ -192,7 +194,7 @@ public final class NodeInstance {
     private void measureDisk() {
         Loop loop = transport.getControlLoop();
         context.blockingExecutor().execute(() -> {
-            context.ledger().setDiskSpace(context.budget().measureDisk());
+            context.ledger().setDiskSpace(context.diskReservations().measureDisk(context.budget()::measureDisk));
             loop.execute(() -> loop.schedule(DISK_INTERVAL_NANOS, this::measureDisk));
         });
     }

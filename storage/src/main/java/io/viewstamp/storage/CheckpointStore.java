@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
@@ -30,6 +32,9 @@ final class CheckpointStore {
     /** The files being written; background executor only. */
     private final Map<CheckpointFile, DataFile> outputs = new LinkedHashMap<>();
 
+    /** The replaced files whose deletion waits for the WAL or for a reader. */
+    private final Set<CheckpointFile> obsoleteFiles = ConcurrentHashMap.newKeySet();
+
     CheckpointStore(DataDirectory directory, TaskRunner tasks, long runNumber) {
         this.directory = directory;
         this.tasks = tasks;
@@ -50,6 +55,15 @@ final class CheckpointStore {
         return new CheckpointFile(name, groupId, opNumber);
     }
 
+    /** The caller holds a reference to {@code file}. */
+    void markObsolete(CheckpointFile file) {
+        obsoleteFiles.add(file);
+    }
+
+    boolean hasObsoleteFiles() {
+        return !obsoleteFiles.isEmpty();
+    }
+
     /** Drops one reference, and deletes the file after the last. */
     void release(CheckpointFile file) {
         if (file.release()) {
@@ -60,6 +74,7 @@ final class CheckpointStore {
                 }
                 directory.delete(file.getName());
             });
+            obsoleteFiles.remove(file);
         }
     }
 

@@ -155,6 +155,7 @@ public final class GroupStorage {
                 .filter(file -> file.getOpNumber() <= maxOpNumber && !file.equals(currentCheckpoint))
                 .toList();
         checkpoints.removeAll(obsolete);
+        obsolete.forEach(store::markObsolete);
         return () -> obsolete.forEach(store::release);
     }
 

@@ -255,7 +255,8 @@ final class Recovery {
 
     /** Deletes the previous run and the checkpoints that no group names. Called once the new run is durable. */
     void deleteObsoleteFiles() throws IOException {
-        for (String name : List.of(ShutdownRecord.FILE_NAME, SyncMarker.FILE_NAME)) {
+        for (String name :
+                List.of(ShutdownRecord.FILE_NAME, ShutdownRecord.TEMPORARY_FILE_NAME, SyncMarker.FILE_NAME)) {
             if (fileNames.contains(name)) {
                 directory.delete(name);
             }

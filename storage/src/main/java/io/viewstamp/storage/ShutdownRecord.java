@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public record ShutdownRecord(Watermark position, SortedMap<String, String> addressesByWitness) {
     public static final String FILE_NAME = "shutdown";
+    static final String TEMPORARY_FILE_NAME = "shutdown.tmp";
     private static final Logger LOG = LoggerFactory.getLogger(ShutdownRecord.class);
     private static final long MAGIC_AND_VERSION = 0x56535344_00000001L;
     private static final int MAX_SIZE_BYTES = 1 << 20;
@@ -89,7 +90,7 @@ public record ShutdownRecord(Watermark position, SortedMap<String, String> addre
         }
     }
 
-    void writeTo(DataDirectory directory) throws IOException {
+    void writeTemporaryFile(DataDirectory directory) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         CRC32C checksum = new CRC32C();
         try (DataOutputStream output = new DataOutputStream(new CheckedOutputStream(bytes, checksum))) {
@@ -104,10 +105,14 @@ public record ShutdownRecord(Watermark position, SortedMap<String, String> addre
             }
             output.write(Checksums.createSeal(checksum));
         }
-        try (DataFile file = directory.openForWriting(FILE_NAME)) {
+        try (DataFile file = directory.openForWriting(TEMPORARY_FILE_NAME)) {
             file.write(0, bytes.toByteArray(), 0, bytes.size());
             file.sync();
         }
+    }
+
+    static void publishTemporaryFile(DataDirectory directory) throws IOException {
+        directory.rename(TEMPORARY_FILE_NAME, FILE_NAME);
         directory.sync();
     }
 }

@@ -158,6 +158,11 @@ public final class Storage implements Closeable {
         return log.getPendingBytes();
     }
 
+    /** Returns true if a new checkpoint may be written before a replaced one is deleted. */
+    public boolean hasObsoleteCheckpoints() {
+        return checkpoints.hasObsoleteFiles();
+    }
+
     /** Returns how long the sync in progress has taken so far, or 0 if no write is pending. */
     public long getSyncAgeNanos() {
         return log.getSyncAgeNanos();
@@ -182,9 +187,11 @@ public final class Storage implements Closeable {
         if (tasks.hasFailed()) {
             return false;
         }
+        // No start reads the temporary file. If it does not fit on the disk, the watermark remains the proof.
+        new ShutdownRecord(log.getSyncedPosition(), addressesByWitness).writeTemporaryFile(directory);
         // In this order: if both proofs existed, a restart by the watermark would leave the record valid for a copy.
-        Watermark position = log.revokeWatermark();
-        new ShutdownRecord(position, addressesByWitness).writeTo(directory);
+        log.revokeWatermark();
+        ShutdownRecord.publishTemporaryFile(directory);
         return true;
     }
 

@@ -111,11 +111,13 @@ final class WriteAheadLog implements Closeable {
         return runId;
     }
 
-    /** Returns the position that the watermark held. Called once no task can run. */
-    Watermark revokeWatermark() {
-        Watermark position = new Watermark(runNumber, runId, writer.getSyncedFrameSequence());
-        environment.watermarkStore().advance(position.toRevoked().frameSequence());
-        return position;
+    /** Called once no task can run. */
+    void revokeWatermark() {
+        environment.watermarkStore().advance(getSyncedPosition().toRevoked().frameSequence());
+    }
+
+    Watermark getSyncedPosition() {
+        return new Watermark(runNumber, runId, writer.getSyncedFrameSequence());
     }
 
     long getPendingBytes() {

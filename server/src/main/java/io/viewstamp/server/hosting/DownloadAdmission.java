@@ -1,5 +1,6 @@
 package io.viewstamp.server.hosting;
 
+import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -35,8 +36,16 @@ final class DownloadAdmission {
     }
 
     /** Returns false unless {@code canStart}, the offered file fits on the disk, and it may fit into the memory. */
-    synchronized boolean tryAcceptOffer(long fileBytes, boolean canStart) {
-        boolean fits = canStart && ledger.canStoreFile(fileBytes) && tryReserve(fileBytes);
+    synchronized boolean tryAcceptOffer(long fileBytes, boolean canStart, DiskReservations disk) {
+        // A download writes chunk by chunk, so it does not delay the deletion of obsolete files.
+        boolean fits = canStart
+                && disk.canReserve(fileBytes, false)
+                && tryReserve(fileBytes)
+                && disk.tryReserve(fileBytes, false);
+        if (fits) {
+            // This reservation must expire, as the replica may ignore the offer. A receiver makes its own.
+            disk.onWritten(fileBytes);
+        }
         long nowNanos = nanoClock.getAsLong();
         if (!isRefusingOffers(nowNanos)) {
             refusingSinceNanos = nowNanos;

@@ -262,8 +262,11 @@ final class GroupBudget {
         long nowNanos = group.getNanoTime();
         transfers.onMessage(sender, message, group.getLog().getCheckpointOpNumber(), nowNanos);
         if (message instanceof Message.CheckpointOffer offer) {
-            boolean canStart = ((GroupCheckpoints) group.getCheckpoints()).canStartDownload();
-            return downloads.tryAcceptOffer(offer.sizeBytes(), canStart) ? message : null;
+            GroupCheckpoints checkpoints = (GroupCheckpoints) group.getCheckpoints();
+            boolean canStart = checkpoints.canStartDownload();
+            return downloads.tryAcceptOffer(offer.sizeBytes(), canStart, checkpoints.getDiskReservations())
+                    ? message
+                    : null;
         }
         // The replica appends nothing of a Prepare that leaves a gap, or that it has already.
         if (message instanceof Message.Prepare prepare) {

@@ -2,6 +2,7 @@ package io.viewstamp.server.hosting;
 
 import io.viewstamp.replication.Checkpoints;
 import io.viewstamp.replication.Replica;
+import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.ReplicaUsage;
 import io.viewstamp.statemachine.GroupService;
@@ -42,7 +43,10 @@ final class GroupCheckpoints implements Checkpoints {
     private final GroupStorage storage;
     private final GroupLog log;
     private final MemoryLedger ledger;
+    private final DiskReservations disk;
     private boolean writing;
+    private long reservedWriteBytes;
+    private long reservedDownloadBytes;
     private @Nullable CheckpointReceiver<Runnable> lastReceiver;
     private boolean immediateLoadingRequired;
     private long measuredOpNumber;
@@ -65,6 +69,7 @@ final class GroupCheckpoints implements Checkpoints {
         this.storage = storage;
         this.log = log;
         this.ledger = replicaLoop.getContext().ledger();
+        this.disk = replicaLoop.getContext().diskReservations();
         this.thresholdFactor = drawThresholdFactor(replicaLoop);
         this.snapshotNanos = replicaLoop.getLoop().getNanoTime();
     }
@@ -88,16 +93,23 @@ final class GroupCheckpoints implements Checkpoints {
                         || freesMemory(replica, minLogBytes)
                         || shortensReplay(service))
                 && replica.getCommitNumber() > log.getCheckpointOpNumber()
-                && fitsOnDisk(replica);
+                && disk.canReserve(estimateFileBytes(replica), hasObsoleteFiles());
         awaitedService = due ? service : null;
         if (due) {
             long opNumber = replica.getCommitNumber();
             long logBytes = replica.getLogBytesSinceCheckpoint();
+            long fileBytes = estimateFileBytes(replica);
             service.runAfterApplied(() -> {
                 awaitedService = null;
-                if (replicaLoop.tryStartCheckpoint()) {
+                if (!replicaLoop.tryStartCheckpoint()) {
+                    return;
+                }
+                if (disk.tryReserve(fileBytes, hasObsoleteFiles())) {
+                    reservedWriteBytes = fileBytes;
                     snapshotLogBytes = logBytes;
                     writeCheckpoint(opNumber, service);
+                } else {
+                    replicaLoop.finishCheckpoint();
                 }
             });
         } else if (log.isRewriteRequested()
@@ -126,9 +138,21 @@ final class GroupCheckpoints implements Checkpoints {
 
     /** A transfer may keep an earlier file. Without a checkpoint the log reaches its limit, and only small writes proceed. */
     private boolean fitsOnDisk(Replica replica) {
+        return ledger.canStoreFile(estimateFileBytes(replica));
+    }
+
+    private long estimateFileBytes(Replica replica) {
         ReplicaUsage usage = group.getBudget().getUsage();
-        return ledger.canStoreFile(usage.historyBytes()
-                + Math.min(usage.stateBytes(), checkpointBytes + replica.getLogBytesSinceCheckpoint()));
+        return usage.historyBytes()
+                + Math.min(usage.stateBytes(), checkpointBytes + replica.getLogBytesSinceCheckpoint());
+    }
+
+    DiskReservations getDiskReservations() {
+        return disk;
+    }
+
+    private boolean hasObsoleteFiles() {
+        return replicaLoop.getContext().storage().hasObsoleteCheckpoints();
     }
 
     /** A short entry may compare or delete a whole range, so the size of the log does not bound the time of its replay. */
@@ -188,10 +212,21 @@ final class GroupCheckpoints implements Checkpoints {
         }
     }
 
-    /** Also called when the group is deleted, after which a running write never reports back. */
-    void releaseSlot() {
+    /** Called when the group is deleted, after which a running write or download never reports back. */
+    void releaseReservations() {
+        releaseSlot();
+        releaseDownloadBytes();
+    }
+
+    private void releaseDownloadBytes() {
+        disk.releaseBytes(reservedDownloadBytes);
+        reservedDownloadBytes = 0;
+    }
+
+    private void releaseSlot() {
         if (writing) {
             writing = false;
+            disk.onWritten(reservedWriteBytes);
             replicaLoop.finishCheckpoint();
         }
     }
@@ -275,6 +310,9 @@ final class GroupCheckpoints implements Checkpoints {
             return () -> group.getState().setService(service);
         });
         lastReceiver = receiver;
+        releaseDownloadBytes();
+        disk.reserveBytes(sizeBytes);
+        reservedDownloadBytes = sizeBytes;
         Consumer<Runnable> callbackRunner = group.createCallbackRunner();
         long startNanos = group.getNanoTime();
         replicaLoop.getDownloads().addDownload(sizeBytes, group::isRecovering, startNanos);
@@ -285,7 +323,15 @@ final class GroupCheckpoints implements Checkpoints {
             public void write(byte[] chunk, Runnable onWritten) {
                 // Renews the reservation that admitted the offer.
                 var _ = admission.tryReserve(sizeBytes);
-                receiver.write(chunk, () -> reportWritten(onWritten));
+                int chunkBytes = chunk.length;
+                receiver.write(chunk, () -> {
+                    if (receiver.equals(lastReceiver)) {
+                        long writtenBytes = Math.min(chunkBytes, reservedDownloadBytes);
+                        reservedDownloadBytes -= writtenBytes;
+                        disk.onWritten(writtenBytes);
+                    }
+                    reportWritten(onWritten);
+                });
             }
 
             // The replica requests further chunks only after this report.
@@ -317,6 +363,9 @@ final class GroupCheckpoints implements Checkpoints {
             public void close() {
                 closed = true;
                 receiver.close();
+                if (receiver.equals(lastReceiver)) {
+                    releaseDownloadBytes();
+                }
                 if (postponedLoader != null) {
                     postponedLoader.setPostponed(false);
                 }

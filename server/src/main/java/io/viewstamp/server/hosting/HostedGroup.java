@@ -170,7 +170,7 @@ final class HostedGroup implements ReplicaHost {
         deleted = true;
         closeReplica();
         requests.abortAll("group " + groupId + " is deleted");
-        checkpoints.releaseSlot();
+        checkpoints.releaseReservations();
         budget.close();
         storage.delete();
     }

@@ -3,6 +3,7 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.transport.Transport;
@@ -26,6 +27,7 @@ public record HostingContext(
         Storage storage,
         Executor blockingExecutor,
         RouteTable routes,
+        DiskReservations diskReservations,
         RenewalBacklog renewalBacklog,
         Consumer<Consumer<ControlPlane>> controlPlane,
         Consumer<String> exitHandler) {}

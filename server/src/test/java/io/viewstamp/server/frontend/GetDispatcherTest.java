@@ -70,6 +70,7 @@ class GetDispatcherTest {
                 new RouteTable(transport),
                 null,
                 null,
+                null,
                 null);
         List<ReplicaLoop> loops = transport.getReplicaLoops().stream()
                 .map(loop -> new ReplicaLoop(loop, 2, context, new AtomicLong()))

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public final class ScriptedNode {
     private int replicaLoopCount = 1;
     private ResourceLimits limits = new ResourceLimits(1L << 40, 1L << 40, 1L << 40, 16_384);
     private NodeBudget budget;
-    private DiskSpace diskSpace = DiskSpace.UNLIMITED;
+    private Supplier<DiskSpace> diskProbe = () -> DiskSpace.UNLIMITED;
     private int overloadedCount;
     private int largestCommandBytes;
     private boolean checkpointDamaged;
@@ -109,7 +110,7 @@ public final class ScriptedNode {
                 }
             }
         };
-        budget = new NodeBudget(identity.name(), limits, () -> diskSpace);
+        budget = new NodeBudget(identity.name(), limits, () -> diskProbe.get());
         node = new Node(
                 identity,
                 options,
@@ -182,7 +183,11 @@ public final class ScriptedNode {
 
     /** Sets what the node measures; its writes are not affected. */
     public void setDiskSpace(DiskSpace diskSpace) {
-        this.diskSpace = diskSpace;
+        setDiskProbe(() -> diskSpace);
+    }
+
+    public void setDiskProbe(Supplier<DiskSpace> diskProbe) {
+        this.diskProbe = diskProbe;
     }
 
     public NodeBudget getBudget() {

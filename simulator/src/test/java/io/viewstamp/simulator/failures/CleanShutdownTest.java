@@ -197,6 +197,20 @@ class CleanShutdownTest extends ScriptedFailureTest {
     }
 
     @Test
+    void nodeWithAFullDiskKeepsTheWatermarkAndItsCopyDoesNotResume() {
+        startThreeNodes();
+        cluster.runForMillis(1_000);
+        node = cluster.getNode(backups.getLast());
+        node.disk.setFull(true);
+        SimulatedDisk.Backup copy = stopAndCopy();
+        node.disk.setFull(false);
+        assertThat(tryResume()).isTrue();
+
+        restoreCopy(copy, seed % 2 == 0);
+        assertThat(tryResume()).isFalse();
+    }
+
+    @Test
     void nodesThatStopTogetherKeepTheirWatermarks() {
         startThreeNodes();
         client.put("key", "value");
