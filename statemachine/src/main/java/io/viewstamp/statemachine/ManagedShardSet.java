@@ -323,7 +323,7 @@ final class ManagedShardSet extends ShardSet {
 
     @Override
     void updateGrants(long token) {
-        assignment.runMoves(joins::updateAssignment);
+        joins.updateAssignment();
         handoffs.updateGrants(token);
         // A removed shard keeps its election until it is free, so that growing again cannot give it a second owner.
         while (elections.size() > getShardCount() && elections.getLast().isFree()) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which worker each shard should be on. It knows no sessions, grants or time, its result is a function of the
- * calls alone, and each call takes logarithmic time per shard that it moves. {@link #runMoves} adds one scan of the workers.
+ * calls alone, and each call takes logarithmic time per shard that it moves.
  */
 final class ShardAssignment {
     /** Beyond this the last entry is replaced, so that both the first and the latest worker can get a shard back. */
@@ -157,15 +157,6 @@ final class ShardAssignment {
         });
     }
 
-    /** Runs {@code moves}, which may only move this set's shards. From feature level 3, they compare all equally loaded workers. */
-    void runMoves(Runnable moves) {
-        if (hasLevelThree.getAsBoolean()) {
-            ranking.runWithAllTies(moves);
-        } else {
-            moves.run();
-        }
-    }
-
     /**
      * Gives each shard without an assignee to the least loaded worker that has room for it. Returns the number of assigned
      * shards, which is at most {@code maxCount}.
@@ -199,12 +190,6 @@ final class ShardAssignment {
      * or the number of unassigned shards, so repeated calls end with false.
      */
     boolean improveBalance() {
-        return (ranking.hasImprovingMove() && tryBestBalancingMove())
-                || (hasLevelThree.getAsBoolean()
-                        && (tryMakeRoom(unassignedIndexes) || tryMakeRoom(unassignedFailedIndexes)));
-    }
-
-    private boolean tryBestBalancingMove() {
         for (int indexLimit : ranking.getAcceptedShardCounts()) {
             Worker receiver = ranking.findReceiver(indexLimit - 1, Worker.Availability.AVAILABLE);
             if (receiver != null && tryBalancingMove(receiver)) {
@@ -213,7 +198,7 @@ final class ShardAssignment {
                 return true;
             }
         }
-        return false;
+        return hasLevelThree.getAsBoolean() && (tryMakeRoom(unassignedIndexes) || tryMakeRoom(unassignedFailedIndexes));
     }
 
     /**

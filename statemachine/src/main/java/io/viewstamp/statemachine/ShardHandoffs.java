@@ -164,7 +164,7 @@ final class ShardHandoffs {
             } else if (member.isStuck()) {
                 shardSet.assignment.unassignUntilReturn(shard);
             } else if (isDeclined) {
-                shardSet.assignment.runMoves(() -> shardSet.assignment.offerToOtherWorker(shard));
+                shardSet.assignment.offerToOtherWorker(shard);
             }
         }
         if (hasFailed) {

@@ -2,13 +2,9 @@ package io.viewstamp.statemachine;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.NavigableSet;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * method, under which a join never moves a shard between two other workers.
  */
 final class WorkerRanking {
-    /** How many equally loaded workers are compared by their load in the namespace's other sets, outside {@link #runWithAllTies}. */
+    /** How many equally loaded workers are compared by their load in the namespace's other sets. */
     private static final int MAX_COMPARED_TIES = 32;
 
     static final Comparator<Worker> BY_PREFERENCE =
@@ -34,8 +30,6 @@ final class WorkerRanking {
             .thenComparing((first, second) -> compareCosts(first, 1, second, 1));
     private static final Comparator<Worker> BY_DONOR_GAIN = (first, second) -> compareCosts(second, -1, first, -1);
     private static final Comparator<Worker> RECEIVER_ORDER = BY_RECEIVER_COST.thenComparing(BY_PREFERENCE);
-    private static final Comparator<Worker> RECEIVER_ORDER_ACROSS_SETS =
-            BY_RECEIVER_COST.thenComparingInt(Worker::getLoadInOtherSets).thenComparing(BY_PREFERENCE);
     private static final Comparator<Worker> DONOR_ORDER = BY_DONOR_GAIN.thenComparing(BY_PREFERENCE.reversed());
 
     /** The rankings for one accepted shard count. */
@@ -48,19 +42,6 @@ final class WorkerRanking {
 
         int workerCount;
     }
-
-    /** Outdated once the worker's load differs from {@code load}. */
-    private record Tie(Worker worker, int load, int penalty, int rank) implements Comparable<Tie> {
-        @Override
-        public int compareTo(Tie other) {
-            return penalty != other.penalty
-                    ? Integer.compare(penalty, other.penalty)
-                    : Integer.compare(rank, other.rank);
-        }
-    }
-
-    /** By ranking, the workers that were tied for its first position. Null outside {@link #runWithAllTies}. */
-    private @Nullable IdentityHashMap<NavigableSet<Worker>, PriorityQueue<Tie>> tiesByRanking;
 
     private final Set<Worker> workers = new LinkedHashSet<>();
 
@@ -150,42 +131,13 @@ final class WorkerRanking {
         return ranges.navigableKeySet();
     }
 
-    /**
-     * Runs {@code moves} with look-ups that compare all equally loaded workers, and list them only once. Meanwhile only
-     * the loads in this set may change. The lists end with the call, because a snapshot does not contain them.
-     */
-    void runWithAllTies(Runnable moves) {
-        tiesByRanking = new IdentityHashMap<>(2);
-        try {
-            moves.run();
-        } finally {
-            tiesByRanking = null;
-        }
-    }
-
-    /** Returns false if no move to an available worker makes the spread more even. Compares no ties. */
-    boolean hasImprovingMove() {
-        for (IndexRange range : ranges.values()) {
-            if (!range.receivers.isEmpty()
-                    && !range.donors.isEmpty()
-                    && evaluateMove(range.donors.first(), range.receivers.first()) < 0) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Returns the best worker that has room, accepts {@code index} and is at least that available. */
     @Nullable
     Worker findReceiver(int index, Worker.Availability minAvailability) {
-        Comparator<Worker> order = tiesByRanking == null ? RECEIVER_ORDER : RECEIVER_ORDER_ACROSS_SETS;
         Worker best = null;
         for (IndexRange range : ranges.tailMap(index, false).values()) {
-            Worker candidate =
-                    !range.receivers.isEmpty() && range.receivers.first().getLoadInOtherSets() == 0
-                            ? range.receivers.first()
-                            : breakTie(range.receivers, BY_RECEIVER_COST, Worker::getLoadInOtherSets);
-            if (candidate != null && (best == null || order.compare(candidate, best) < 0)) {
+            Worker candidate = breakTie(range.receivers, BY_RECEIVER_COST, Worker::getLoadInOtherSets);
+            if (candidate != null && (best == null || RECEIVER_ORDER.compare(candidate, best) < 0)) {
                 best = candidate;
             }
         }
@@ -235,42 +187,7 @@ final class WorkerRanking {
         return best.equals(receiver) ? null : best;
     }
 
-    private @Nullable Worker breakTie(
-            NavigableSet<Worker> ranked, Comparator<Worker> order, ToIntFunction<Worker> penalty) {
-        if (tiesByRanking == null || ranked.isEmpty()) {
-            return compareFirstTies(ranked, order, penalty);
-        }
-        PriorityQueue<Tie> ties = tiesByRanking.get(ranked);
-        while (ties != null && !ties.isEmpty() && !isCurrent(ties.element(), ranked)) {
-            ties.remove();
-        }
-        if (ties == null || ties.isEmpty()) {
-            ties = listTies(ranked, order, penalty);
-            tiesByRanking.put(ranked, ties);
-        }
-        Worker best = ties.element().worker();
-        // A move can rank a worker ahead of the listed ones. Replacing the list would then cost a scan per move.
-        return order.compare(best, ranked.first()) == 0 ? best : compareFirstTies(ranked, order, penalty);
-    }
-
-    private static boolean isCurrent(Tie tie, NavigableSet<Worker> ranked) {
-        return tie.load() == tie.worker().getLoad() && ranked.contains(tie.worker());
-    }
-
-    private static PriorityQueue<Tie> listTies(
-            NavigableSet<Worker> ranked, Comparator<Worker> order, ToIntFunction<Worker> penalty) {
-        Worker first = ranked.first();
-        List<Tie> ties = new ArrayList<>();
-        for (Worker worker : ranked) {
-            if (order.compare(worker, first) != 0) {
-                break;
-            }
-            ties.add(new Tie(worker, worker.getLoad(), penalty.applyAsInt(worker), ties.size()));
-        }
-        return new PriorityQueue<>(ties);
-    }
-
-    private static @Nullable Worker compareFirstTies(
+    private static @Nullable Worker breakTie(
             NavigableSet<Worker> ranked, Comparator<Worker> order, ToIntFunction<Worker> penalty) {
         Worker best = ranked.isEmpty() ? null : ranked.first();
         if (best == null || best.total.workerCount == 1) {

@@ -4,13 +4,16 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ShardReleaseReason;
 import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -291,11 +294,13 @@ class ShardDeployTest {
     }
 
     @Test
+    @ExpectedFailure("Only 32 equally loaded workers are compared by their shards in other sets")
     void leastLoadedOfOneHundredWorkersGetsTheShardOfAnotherSet() {
         assertThat(listOwnersOfTwoSets(100)).doesNotHaveDuplicates();
     }
 
     @Test
+    @ExpectedFailure("Only 32 equally loaded workers are compared by their shards in other sets")
     void leastLoadedOfOneHundredWorkersGetsTheShardAfterSeparateJoins() {
         TestFleet first = new TestFleet(50);
         first.start(100);
@@ -310,6 +315,26 @@ class ShardDeployTest {
         assertThat(second.getOwners().values())
                 .hasSize(50)
                 .doesNotContainAnyElementsOf(first.getOwners().values());
+    }
+
+    /** Allocated bytes measure the work independently of the machine's load. */
+    @Test
+    void reassignmentOfOneShardDoesNotListAllTiedWorkers() {
+        TestFleet first = new TestFleet(LARGE_WORKER_COUNT);
+        first.start(LARGE_WORKER_COUNT);
+        TestFleet second = new TestFleet(first.group, "second", 100);
+        List<TestFleet.Member> owners = second.start(LARGE_WORKER_COUNT).stream()
+                .filter(member -> !member.getShards().isEmpty())
+                .toList();
+        assertThat(owners).hasSize(100);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+        owners.forEach(TestFleet.Member::close);
+        long bytesPerClose = (threads.getCurrentThreadAllocatedBytes() - initialBytes) / owners.size();
+
+        assertThat(second.getOwners()).hasSize(100);
+        assertThat(bytesPerClose).isLessThan(16L * LARGE_WORKER_COUNT);
     }
 
     /** The two sets together have one shard per worker. */
