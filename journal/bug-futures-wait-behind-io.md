@@ -1,5 +1,8 @@
 # Futures waited behind callbacks that block in I/O
 
+**Still open.** The fix below and its tests were reverted, because it [cost a client its shards](bug-io-stall-starts-future-threads.md).
+`FutureExecutorTest.taskRunsWhileManyCallbacksBlockInIo` is an expected failure again.
+
 **Found by** a model that measured the cost of [an earlier fix](bug-futures-start-thousands-of-threads.md).
 
 **Symptom.** A future waited 20 s behind 200 callbacks that blocked in I/O.
