@@ -6,16 +6,19 @@ import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.WireConnection;
 import io.viewstamp.server.netty.NettyRuntime;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +30,7 @@ class PeerLinkTest {
     private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     private NettyRuntime runtime;
     private ServerSocket peerSocket;
+    private Transport transport;
 
     @BeforeEach
     void sendMessage() throws IOException {
@@ -34,7 +38,7 @@ class PeerLinkTest {
         peerSocket.setSoTimeout(60_000);
         runtime = new NettyRuntime(
                 "n1", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, null, events::add);
-        Transport transport = new Transport(
+        transport = new Transport(
                 new Transport.Settings(
                         "n1",
                         "127.0.0.1:1",
@@ -108,6 +112,21 @@ class PeerLinkTest {
             assertThat(connection.isClosedByRemote()).isTrue();
         }
         assertThat(takeEvent()).isEqualTo("refused n2");
+    }
+
+    /** An empty node of release 0.2.0 or earlier adopts the cluster id of any hello that expects its name. */
+    @Test
+    @ExpectedFailure("An empty node of an earlier release with a removed node's name and address joins the cluster")
+    void firstHelloToARemovedNodeHasNoClusterId() {
+        CompletableFuture<Hello> hello = CompletableFuture.supplyAsync(
+                () -> {
+                    transport.setClusterId(7);
+                    transport.setRemoved("n3", true);
+                    return transport.createHello(transport.getControlLoop(), "n3", Purpose.CONTROL);
+                },
+                transport.getControlLoop());
+
+        assertThat(hello.join().getClusterId()).isZero();
     }
 
     private final class Recorder implements TransportListener {

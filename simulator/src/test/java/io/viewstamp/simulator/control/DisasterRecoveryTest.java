@@ -15,6 +15,7 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -385,6 +386,24 @@ class DisasterRecoveryTest {
                         .setNamespace(namespace)
                         .setGroupId(groupId)
                         .setBackupRevision(backup.getRevision()));
+    }
+
+    @Test
+    @ExpectedFailure("The deletion of a lost namespace needs memory for a copy of a survivor with uncommitted entries")
+    void lostNamespaceIsDeletedWithoutMemoryForACopy() {
+        ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
+        long groupId = cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
+                .getRoute()
+                .getGroupId();
+        IntStream.range(0, 20).forEach(index -> cluster.put(groupId, "key" + index, "v".repeat(100_000)));
+        cluster.getNode("n4").kill();
+        List.of("n5", "n6").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.getNode("n4").setLimits(new ResourceLimits(4 << 20, 1 << 24, 1 << 24, 1000));
+        cluster.getNode("n4").start();
+        cluster.runForMillis(10_000);
+
+        cluster.run("n1", Requests.delete("orders").setTimeoutMillis(100_000));
     }
 
     @Test

@@ -120,6 +120,21 @@ class LockReplacementTest {
         assertLockDelay(restoreEmptyBackup(delayMillis), delayMillis);
     }
 
+    @Test
+    @ExpectedFailure("A deletion during a wait for locks blocks the whole name for that wait, up to 24 hours")
+    void deletionDuringALockDelayLeavesTheNameUsable() {
+        restoreEmptyBackup(TimeUnit.DAYS.toMillis(30));
+        var _ = cluster.sendAdmin("n1", Requests.delete("orders"));
+        cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS + 30_000);
+
+        Response creation =
+                cluster.await(cluster.sendAdmin("n1", Requests.create("orders").setTimeoutMillis(2_000)));
+
+        assertThat(creation.getFailure().getMessage())
+                .as("the deletion has finished or been refused")
+                .isIn("", "namespace orders already exists");
+    }
+
     private void assertLockDelay(long groupId, long expectedMillis) {
         cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS + 5_000);
         Request.Builder lock = Requests.put("/locks/truck", "");
@@ -491,6 +506,19 @@ class LockReplacementTest {
 
         cluster.runForMillis(2 * ttlMillis);
         cluster.run(upgradedNode, Requests.delete("orders"));
+    }
+
+    @Test
+    void deletionIsNotForwardedToAnOutdatedCatalogWhileTheSessionCountIsUnknown() {
+        long groupId = createNamespaceDuringUpgrade("n2");
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+        cluster.network.blockLink("n2", "n4", 6 * Scheduler.SECOND);
+
+        assertThat(cluster.runExpectingFailure("n2", Requests.delete("orders"), FailureCode.UNAVAILABLE))
+                .contains("upgrade the catalog's primary n1");
+
+        cluster.runForMillis(10_000);
+        assertThat(tryLock(groupId, "other/%x")).as("the group is not sealed").isTrue();
     }
 
     @Test

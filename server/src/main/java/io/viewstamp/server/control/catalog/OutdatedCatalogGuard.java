@@ -61,6 +61,12 @@ public final class OutdatedCatalogGuard {
                 || !isUpgraded(context, context.identity().name())) {
             return List.of();
         }
+        if (context.directory().findMember(primary) == null) {
+            throw new ControlException(
+                    FailureCode.UNAVAILABLE,
+                    "node " + context.identity().name() + " does not know the feature level of node " + primary
+                            + " yet");
+        }
         return context.directory().getMembers().stream()
                 .filter(member -> member.featureLevel() <= FeatureLevel.INITIAL
                         && (member.intent() != NodeIntent.REMOVED

@@ -64,19 +64,36 @@ final class OutdatedSeals {
     /** A {@code catalogPrimary} of an earlier release trusts the group's primary, so this fails unless either is upgraded. */
     static CompletableFuture<Empty> checkForwarding(
             ControlContext context, String namespace, String catalogPrimary, FailureCode failureCode) {
-        GroupDescriptor group = context.directory().findDescriptor(namespace);
-        if (group == null || OutdatedCatalogGuard.isUpgraded(context, catalogPrimary) || !isOwnNodeUpgraded(context)) {
+        if (OutdatedCatalogGuard.isUpgraded(context, catalogPrimary) || !isOwnNodeUpgraded(context)) {
             return Futures.completeEmpty();
         }
-        // The catalog answers for a group that does not serve, or that an earlier attempt has sealed.
-        return Futures.ignoreFailure(new GroupClient(context, group)
-                        .readInfo(
-                                context.scheduler().computeDeadline(READ_TIMEOUT_MILLIS),
-                                (primary, info) -> info.getLifecycle() != NamespaceInfo.Lifecycle.SEALED
-                                        && needsConfirmation(context, info)
-                                        && !OutdatedCatalogGuard.isUpgraded(context, primary)))
+        // Gossip may lack the name's current group, so the catalog resolves it.
+        CompletableFuture<Empty> checked = new CatalogClient(context)
+                .resolve(namespace, Long.MAX_VALUE)
+                .thenCompose(group -> checkPrimary(context, group, failureCode));
+        return Futures.recover(checked, failure -> {
+            if (failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND) {
+                // The request may cancel a restore, or repeat a finished deletion.
+                return Futures.completeEmpty();
+            }
+            throw failure.explainIfRetryable(
+                    FailureCode.UNAVAILABLE,
+                    "namespace " + namespace
+                            + " must serve to be deleted (if it has lost its state, upgrade the catalog's primary "
+                            + catalogPrimary + ")");
+        });
+    }
+
+    private static CompletableFuture<Empty> checkPrimary(
+            ControlContext context, GroupDescriptor group, FailureCode failureCode) {
+        return new GroupClient(context, group)
+                .readInfo(
+                        context.scheduler().computeDeadline(READ_TIMEOUT_MILLIS),
+                        (primary, info) -> info.getLifecycle() != NamespaceInfo.Lifecycle.SEALED
+                                && needsConfirmation(context, info)
+                                && !OutdatedCatalogGuard.isUpgraded(context, primary))
                 .thenApply(isUnsafe -> {
-                    if (isUnsafe.orElse(false)) {
+                    if (isUnsafe) {
                         throw createRefusal(failureCode, group, "its primary");
                     }
                     return Empty.getDefaultInstance();

@@ -1,13 +1,16 @@
 package io.viewstamp.server.control.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.management.ClusterDirectory;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Member;
 import io.viewstamp.management.NodeIntent;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Request;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.control.cluster.ControlContext;
@@ -29,8 +32,10 @@ import org.junit.jupiter.api.Test;
 /** Covers the result of an earlier release, which no node of the simulator computes. Only n1 is upgraded. */
 class OutdatedSealsTest {
     private static final GroupDescriptor GROUP = Descriptors.createInitial(7, "orders", List.of("n1", "n2", "n3"));
+    private static final GroupDescriptor CATALOG = Descriptors.createInitial(1, "", List.of("n2"));
 
     private final Map<String, ControlMessage> callsByNode = new HashMap<>();
+    private List<String> knownNodes = GROUP.members();
     private final DataPlane dataPlane = createFake(DataPlane.class);
     private final Scheduler scheduler = new Scheduler(dataPlane);
     private final NodeRpc rpc = new NodeRpc("catalog", dataPlane, scheduler, createFake(NodeRpc.Receiver.class));
@@ -54,6 +59,28 @@ class OutdatedSealsTest {
         });
 
         assertThat(confirmed).isCompletedWithValue(createSealedInfo(50_000));
+    }
+
+    @Test
+    void forwardingWaitsForTheCatalogIfGossipLacksTheNamespace() {
+        assertThat(OutdatedSeals.checkForwarding(context, "orders", "n2", FailureCode.FAILED_PRECONDITION))
+                .isNotDone();
+        assertThat(callsByNode.values())
+                .extracting(message -> message.getCall().getCatalogRequest().getResolve())
+                .containsExactly("orders");
+    }
+
+    @Test
+    void catalogPrimaryOfUnknownFeatureLevelGetsNoExportAndNoActivation() {
+        Request.Builder activation = Request.newBuilder();
+        activation.getWriteBuilder().getCommandBuilder().getActivateBuilder().setGrantDelayMillis(60_000);
+        knownNodes = List.of("n1");
+
+        assertThatThrownBy(() -> new OutdatedCatalogGuard(context).checkGroupRequest("unknown", activation.build()))
+                .hasMessageContaining("does not know the feature level");
+        assertThatThrownBy(() ->
+                        OutdatedCatalogGuard.checkForcedRecovery(context, "unknown", FailureCode.FAILED_PRECONDITION))
+                .hasMessageContaining("does not know the feature level");
     }
 
     private static NamespaceInfo createSealedInfo(long waitMillis) {
@@ -83,9 +110,11 @@ class OutdatedSealsTest {
             case "getNanoTime", "getClusterId" -> 1L;
             case "getRandom" -> new SplittableRandom(1);
             case "isReachable" -> true;
-            case "findMember" -> createMember((String) arguments[0]);
+            case "findMember" -> arguments[0].equals("unknown") ? null : createMember((String) arguments[0]);
+            case "findCatalog" -> CATALOG;
+            case "findDescriptor" -> arguments[0].equals("orders") ? null : CATALOG;
             case "getMembers" ->
-                GROUP.members().stream().map(OutdatedSealsTest::createMember).toList();
+                knownNodes.stream().map(OutdatedSealsTest::createMember).toList();
             case "sendControlMessage" ->
                 callsByNode.put((String) arguments[0], ControlMessage.parseFrom((byte[]) arguments[1]));
             default -> null;
