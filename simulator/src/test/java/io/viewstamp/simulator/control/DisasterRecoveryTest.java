@@ -407,6 +407,28 @@ class DisasterRecoveryTest {
     }
 
     @Test
+    @ExpectedFailure("No node contacts replaced members whose names have moved to other addresses")
+    void replacedMembersWithReusedNamesRefuseClients() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        long groupId = cluster.getStatus("n1", "default").getGroupId();
+        cluster.runForMillis(1_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        List.of("n1", "n2").forEach(node -> cluster.addNode(node, node + "-successor", List.of("n3")));
+        cluster.runForMillis(10_000);
+        List.of("_catalog", "default").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
+        cluster.getNode("n3").kill();
+
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(20_000);
+
+        assertThat(cluster.offer(groupId, List.of("n1", "n2"), Requests.put("key", "lost"))
+                        .hasFailure())
+                .as("the replaced group refuses")
+                .isTrue();
+    }
+
+    @Test
     void forcedRecoveryIsRefusedUntilTheSurvivorHasMemoryForACopy() {
         ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
         cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));

@@ -135,6 +135,30 @@ class LockReplacementTest {
                 .isIn("", "namespace orders already exists");
     }
 
+    @Test
+    void forcedRecoveryWithoutASurvivorKeepsTheDelayOfTheLostActivation() {
+        loseAllMembersDuringGrantDelay();
+
+        long groupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        assertLockDelay(groupId, TTL_MILLIS);
+    }
+
+    @Test
+    void deletionWithoutASurvivorWaitsForTheDelayOfTheLostActivation() {
+        loseAllMembersDuringGrantDelay();
+
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
+    }
+
+    private void loseAllMembersDuringGrantDelay() {
+        cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        restoreEmptyBackup(TTL_MILLIS, "n4", "n5", "n6");
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+    }
+
     private void assertLockDelay(long groupId, long expectedMillis) {
         cluster.runForMillis(Limits.MAX_LOCK_TTL_MILLIS + 5_000);
         Request.Builder lock = Requests.put("/locks/truck", "");
@@ -522,6 +546,14 @@ class LockReplacementTest {
     }
 
     @Test
+    void deletionIsNotForwardedToAnOutdatedCatalogWhileAnOutdatedMemberCouldBecomePrimary() {
+        assertThat(tryLock(createNamespaceDuringUpgrade("n4"), "truck/%x")).isTrue();
+
+        assertThat(cluster.runExpectingFailure("n4", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("upgrade the catalog's primary n1");
+    }
+
+    @Test
     void deletionUnderAnOutdatedPrimaryWaitsUntilAnUpgradedMemberHasExecutedTheSeal() {
         long groupId = createNamespaceDuringUpgrade("n1", "n6");
         ttlMillis = 10_000;
@@ -643,9 +675,10 @@ class LockReplacementTest {
         return restoreEmptyBackup(0);
     }
 
-    private long restoreEmptyBackup(long successorDelayMillis) {
-        long groupId =
-                cluster.run("n1", Requests.startRestore("orders")).getRoute().getGroupId();
+    private long restoreEmptyBackup(long successorDelayMillis, String... members) {
+        long groupId = cluster.run("n1", Requests.startRestore("orders", members))
+                .getRoute()
+                .getGroupId();
         cluster.run(
                 "n1",
                 AdminRequest.newBuilder()

@@ -116,12 +116,17 @@ public final class ScriptedCluster {
     }
 
     public void addNode(String name, List<String> seedNodes) {
+        addNode(name, name, seedNodes);
+    }
+
+    /** The other methods refer to the new node by {@code host}. */
+    void addNode(String name, String host, List<String> seedNodes) {
         List<String> seeds =
                 seedNodes.stream().map(SimulatedNetwork::getAddress).toList();
         NodeIdentity identity =
-                new NodeIdentity(name, SimulatedNetwork.getAddress(name), "", seeds, Duration.ofHours(1));
-        nodes.put(name, new ScriptedNode(this, identity, random.split()));
-        getNode(name).start();
+                new NodeIdentity(name, SimulatedNetwork.getAddress(host), "", seeds, Duration.ofHours(1));
+        nodes.put(host, new ScriptedNode(this, host, identity, random.split()));
+        getNode(host).start();
     }
 
     public void restartWithLimits(ResourceLimits limits, List<String> names) {

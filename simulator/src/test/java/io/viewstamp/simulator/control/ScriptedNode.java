@@ -40,6 +40,7 @@ public final class ScriptedNode {
     public final SimulatedDisk disk;
 
     private final ScriptedCluster cluster;
+    private final String host;
     private final NodeIdentity identity;
     private final SplittableRandom random;
     private final Map<ProtocolEvent, Integer> eventCounts = new EnumMap<>(ProtocolEvent.class);
@@ -56,8 +57,9 @@ public final class ScriptedNode {
     private boolean checkpointDamaged;
     private @Nullable RuntimeException restartFailure;
 
-    ScriptedNode(ScriptedCluster cluster, NodeIdentity identity, SplittableRandom random) {
+    ScriptedNode(ScriptedCluster cluster, String host, NodeIdentity identity, SplittableRandom random) {
         this.cluster = cluster;
+        this.host = host;
         this.identity = identity;
         this.random = random;
         options = cluster.nodeOptions;
@@ -69,7 +71,7 @@ public final class ScriptedNode {
     }
 
     public void start() {
-        SimulatedProcess started = new SimulatedProcess(cluster.scheduler, identity.name(), random.split());
+        SimulatedProcess started = new SimulatedProcess(cluster.scheduler, host, random.split());
         runtime = new SimulatedNodeRuntime(started, cluster.network, replicaLoopCount);
         NodeObserver observer = new NodeObserver() {
             @Override

@@ -127,7 +127,7 @@ final class ForcedRecovery {
                             : entry.record().getActive().getActivation().getQuotaBytes();
                     long grantDelayMillis = info.getLifecycle() == Lifecycle.SEALED
                             ? info.getLongestGrantTtlMillis()
-                            : lifecycle.limitGrantDelay(info.getSuccessorDelayMillis());
+                            : lifecycle.computeLostGroupDelay(entry, oldGroup.groupId(), info);
                     return lifecycle
                             .startPendingGroup(
                                     entry,

@@ -281,7 +281,7 @@ final class NamespaceDeletion {
                         .setRevision(lifecycle.computeStartRevision(
                                 entry, info.getRevision() + ForcedRecovery.LOST_REVISION_MARGIN))
                         .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(
-                                lifecycle.limitGrantDelay(info.getSuccessorDelayMillis())))
+                                lifecycle.computeLostGroupDelay(entry, group.groupId(), info)))
                         .setEstimated(true)
                         .build());
     }

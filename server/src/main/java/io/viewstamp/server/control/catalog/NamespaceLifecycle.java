@@ -14,6 +14,7 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
@@ -248,6 +249,22 @@ final class NamespaceLifecycle {
     /** Returns the grant delay after an unsealed group that reported {@code successorDelayMillis}, or 0 for nothing. */
     long limitGrantDelay(long successorDelayMillis) {
         return Math.clamp(successorDelayMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, getMaxDelayMillis());
+    }
+
+    /**
+     * Returns the grant delay after a lost group. A {@code survivor} that has not executed the activation, or is absent, does
+     * not know its delay, so that counts as not elapsed.
+     */
+    long computeLostGroupDelay(Entry entry, long groupId, NamespaceInfo survivor) {
+        long activationDelayMillis = 0;
+        if (survivor.getLifecycle() == NamespaceInfo.Lifecycle.CREATED) {
+            ActivateRequest activation = entry.record().getActive().getActivation();
+            activationDelayMillis = Math.max(
+                    Math.max(activation.getGrantDelayMillis(), activation.getLockDelayMillis()),
+                    context.directory().getActivationDelayMillis(groupId));
+        }
+        return limitGrantDelay(Math.max(
+                survivor.getSuccessorDelayMillis(), Math.min(activationDelayMillis, Limits.MAX_GRANT_DELAY_MILLIS)));
     }
 
     /** A group's primary may refuse an activation with a longer delay. */

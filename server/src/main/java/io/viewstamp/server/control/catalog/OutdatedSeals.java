@@ -61,7 +61,7 @@ final class OutdatedSeals {
                         .build());
     }
 
-    /** A {@code catalogPrimary} of an earlier release trusts the group's primary, so this fails unless either is upgraded. */
+    /** A {@code catalogPrimary} of an earlier release trusts the group's primary, which any member can become before the seal. */
     static CompletableFuture<Empty> checkForwarding(
             ControlContext context, String namespace, String catalogPrimary, FailureCode failureCode) {
         if (OutdatedCatalogGuard.isUpgraded(context, catalogPrimary) || !isOwnNodeUpgraded(context)) {
@@ -70,7 +70,7 @@ final class OutdatedSeals {
         // Gossip may lack the name's current group, so the catalog resolves it.
         CompletableFuture<Empty> checked = new CatalogClient(context)
                 .resolve(namespace, Long.MAX_VALUE)
-                .thenCompose(group -> checkPrimary(context, group, failureCode));
+                .thenCompose(group -> checkMembers(context, group, catalogPrimary, failureCode));
         return Futures.recover(checked, failure -> {
             if (failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND) {
                 // The request may cancel a restore, or repeat a finished deletion.
@@ -84,17 +84,19 @@ final class OutdatedSeals {
         });
     }
 
-    private static CompletableFuture<Empty> checkPrimary(
-            ControlContext context, GroupDescriptor group, FailureCode failureCode) {
+    private static CompletableFuture<Empty> checkMembers(
+            ControlContext context, GroupDescriptor group, String catalogPrimary, FailureCode failureCode) {
+        boolean areMembersUpgraded =
+                group.members().stream().allMatch(node -> OutdatedCatalogGuard.isUpgraded(context, node));
         return new GroupClient(context, group)
                 .readInfo(
                         context.scheduler().computeDeadline(READ_TIMEOUT_MILLIS),
                         (primary, info) -> info.getLifecycle() != NamespaceInfo.Lifecycle.SEALED
                                 && needsConfirmation(context, info)
-                                && !OutdatedCatalogGuard.isUpgraded(context, primary))
+                                && !(areMembersUpgraded && OutdatedCatalogGuard.isUpgraded(context, primary)))
                 .thenApply(isUnsafe -> {
                     if (isUnsafe) {
-                        throw createRefusal(failureCode, group, "its primary");
+                        throw createRefusal(failureCode, group, "the catalog's primary " + catalogPrimary);
                     }
                     return Empty.getDefaultInstance();
                 });
