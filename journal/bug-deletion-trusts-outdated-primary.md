@@ -8,7 +8,7 @@
 
 - The catalog takes the wait from an upgraded member that has executed the seal, and waits until there is one.
 - It refuses the deletion beforehand if no upgraded member is reachable.
-- A node refuses to forward the deletion if neither the catalog's nor the namespace's primary is upgraded.
+- A node refuses to forward the deletion unless the catalog's primary or [every member](bug-deletion-guard-skipped-on-timeout.md) is upgraded.
 - The catalog refuses to recover or delete a lost namespace whose best survivor is not upgraded, also if that has only uncommitted entries.
 
 **Still open.** If the node that is asked and both primaries are of earlier releases, no node of this release takes part in the decision. Such a primary also
