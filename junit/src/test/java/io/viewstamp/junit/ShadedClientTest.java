@@ -87,17 +87,19 @@ class ShadedClientTest {
         }
     }
 
-    /** Records whether the current thread is an event loop with the relocated epoll handler. */
+    /** If the current thread is an event loop, records whether it has the relocated epoll handler. */
     private static void recordTransport(CompletableFuture<Boolean> usesEpoll) {
         String prefix = "io.viewstamp.shaded.io.netty.";
         try {
             Object eventLoop = Class.forName(prefix + "util.internal.ThreadExecutorMap")
                     .getMethod("currentExecutor")
                     .invoke(null);
-            usesEpoll.complete(eventLoop != null
-                    && (Boolean) Class.forName(prefix + "channel.IoEventLoop")
-                            .getMethod("isIoType", Class.class)
-                            .invoke(eventLoop, Class.forName(prefix + "channel.epoll.EpollIoHandler")));
+            if (eventLoop == null) {
+                return;
+            }
+            usesEpoll.complete((Boolean) Class.forName(prefix + "channel.IoEventLoop")
+                    .getMethod("isIoType", Class.class)
+                    .invoke(eventLoop, Class.forName(prefix + "channel.epoll.EpollIoHandler")));
         } catch (ReflectiveOperationException e) {
             usesEpoll.completeExceptionally(e);
         }
