@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -286,12 +287,13 @@ final class DefaultSession implements Session {
 
     /** Executes an idempotent command without a deadline, repeating it while its outcome is unknown. */
     void executeUntilResponse(Command command, Consumer<CommandResult> onResult, Consumer<Failure> onFailure) {
-        executeUntilResponse(command, onResult, onFailure, onFailure);
+        executeUntilResponse(command, UnaryOperator.identity(), onResult, onFailure, onFailure);
     }
 
     /** @param onRepetitionFailure replaces {@code onFailure} once an earlier execution may have taken effect */
     void executeUntilResponse(
             Command command,
+            UnaryOperator<Command> commandUpdater,
             Consumer<CommandResult> onResult,
             Consumer<Failure> onFailure,
             Consumer<Failure> onRepetitionFailure) {
@@ -306,7 +308,8 @@ final class DefaultSession implements Session {
         }
         Completion completion = Completion.of(response -> onResult.accept(response.getWrite()), failure -> {
             if (failure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
-                context.runOnLoop(() -> executeUntilResponse(command, onResult, onRepetitionFailure));
+                context.runOnLoop(() -> executeUntilResponse(
+                        command, commandUpdater, onResult, onRepetitionFailure, onRepetitionFailure));
                 return;
             }
             if (isSessionGone(failure)) {
@@ -315,6 +318,7 @@ final class DefaultSession implements Session {
             onFailure.accept(failure);
         });
         Call.createWrite(namespace.getChannel(), command, completion)
+                .withCommandUpdater(commandUpdater)
                 .pinToGroup(groupId)
                 .start();
     }

@@ -347,6 +347,7 @@ final class DefaultShardMembership implements ShardMembership {
         JoinShardSetRequest request = builder.build();
         session.executeUntilResponse(
                 Command.newBuilder().setJoinShardSet(request).build(),
+                this::updatePendingJoin,
                 result -> {
                     onJoinResult(result);
                     recordJoinOutcome(processStart, request, /* isRefused= */ info == null);
@@ -363,6 +364,18 @@ final class DefaultShardMembership implements ShardMembership {
                     recordJoinOutcome(processStart, request, /* isRefused= */ false);
                     leaveWithReason(LossReason.RESIGNED);
                 });
+    }
+
+    /** If this process is replaced in another set while the join is pending, further attempts are not first joins. */
+    private Command updatePendingJoin(Command command) {
+        if (command.getJoinShardSet().getIncarnation() != 0
+                || !getRegistry().replacedInstanceIds.contains(join.getInstanceId())) {
+            return command;
+        }
+        return command.toBuilder()
+                .setJoinShardSet(
+                        command.getJoinShardSet().toBuilder().setIncarnation(1).setStartedElsewhere(true))
+                .build();
     }
 
     /** Only a refused join leaves no record: after any other, a further first join could displace a successor. */

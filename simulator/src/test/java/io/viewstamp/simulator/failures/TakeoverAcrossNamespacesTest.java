@@ -8,6 +8,7 @@ import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.Requests;
+import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -209,6 +210,47 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
         ShardMembership successor = joinShardSet(new ScriptedClient(cluster, "successor"), OTHER_NAMESPACE);
 
         assertTakeover(List.of(joinShardSet(client, OTHER_NAMESPACE)), List.of(successor));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void pendingFirstJoinOfAReplacedProcessDisplacesNobody(int featureLevel) {
+        assertTakeoverDuringPendingFirstJoin(featureLevel, /* isReplacementDelivered= */ true);
+    }
+
+    @Test
+    @ExpectedFailure("A delayed first join displaces the successor if its process has not learned of its replacement")
+    void pendingFirstJoinDisplacesNobodyBeforeTheReplacementIsDelivered() {
+        assertTakeoverDuringPendingFirstJoin(3, /* isReplacementDelivered= */ false);
+    }
+
+    private void assertTakeoverDuringPendingFirstJoin(int featureLevel, boolean isReplacementDelivered) {
+        cluster = ScriptedCluster.startInitialized(6, seed, NodeOptions.DEFAULT.withFeatureLevel(featureLevel));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        List<String> routingNodes = cluster.getNodeNames().subList(0, 3);
+        List<String> billingNodes = cluster.getNodeNames().subList(3, 6);
+        cluster.run(routingNodes.getFirst(), Requests.create("routing", routingNodes.toArray(String[]::new)));
+        cluster.run(routingNodes.getFirst(), Requests.create("billing", billingNodes.toArray(String[]::new)));
+        client = new ScriptedClient(cluster, "predecessor");
+        Session routing = client.await(client.client.getNamespace("routing").openSessionAsync(Duration.ofMinutes(1)));
+        Session billing = client.await(client.client.getNamespace("billing").openSessionAsync(Duration.ofMinutes(1)));
+        client.disconnectFrom(routingNodes, 6000);
+        // An established connection would deliver the first attempt after the partition.
+        client.process.resetConnections(100);
+        cluster.runForMillis(100);
+        CompletableFuture<ShardMembership> pending = startJoin(client, routing);
+        ShardMembership replaced = client.await(startJoin(client, billing));
+        if (!isReplacementDelivered) {
+            client.disconnectFrom(billingNodes, 15_000);
+        }
+        ScriptedClient successor = new ScriptedClient(cluster, "successor");
+        List<ShardMembership> successors =
+                List.of(joinShardSet(successor, "routing"), joinShardSet(successor, "billing"));
+        cluster.runForMillis(1000);
+        assertThat(replaced.isReplaced()).isEqualTo(isReplacementDelivered);
+        assertThat(pending).isNotDone();
+
+        assertTakeover(List.of(replaced, client.await(pending)), successors);
     }
 
     private ScriptedClient startSuccessorWithClockBehind() {

@@ -138,7 +138,11 @@ final class WritePipeline {
         if (call.requestNumber == 0) {
             call.requestNumber = nextRequestNumber++;
         }
-        return createRequest(call.requestNumber, getLowestPendingNumber(), Objects.requireNonNull(call.command));
+        Command command = Objects.requireNonNull(call.command);
+        if (call.commandUpdater != null) {
+            command = call.commandUpdater.apply(command);
+        }
+        return createRequest(call.requestNumber, getLowestPendingNumber(), command);
     }
 
     boolean isRegisteredAndIdle() {
