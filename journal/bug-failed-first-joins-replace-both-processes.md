@@ -19,5 +19,5 @@ Its random joins on real nodes gave a violation in 1 of 198 cases with the earli
 
 **Cost.** One more look-up per set in a first join.
 
-**A remaining lead,** by reading and not reproduced: a first join that is delayed for over 2 s still displaces the holder when it arrives. If a successor has meanwhile replaced
+**A remaining lead,** [reproduced later](bug-pending-first-join-displaces-successor.md): a first join that is delayed for over 2 s still displaces the holder when it arrives. If a successor has meanwhile replaced
 that process in another namespace, both stop.
