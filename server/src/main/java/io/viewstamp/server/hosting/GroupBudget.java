@@ -57,6 +57,8 @@ final class GroupBudget {
     private long storedLogCostBytes;
     private long pinnedWindowBytes = Long.MAX_VALUE;
 
+    private boolean isThrottledByListing;
+
     GroupBudget(long groupId, HostedGroup group, MemoryLedger ledger) {
         this.groupId = groupId;
         this.group = group;
@@ -150,6 +152,7 @@ final class GroupBudget {
         executedBytes = 0;
 
         pinnedWindowBytes = state.isServing() ? computePinnedWindowBytes(replica) : Long.MAX_VALUE;
+        isThrottledByListing = pinnedWindowBytes != Long.MAX_VALUE && pinnedWindowBytes == listings.getWindowBytes();
         if (state.isServing() && ledger.cannotFreeLog()) {
             requestPrimaryTransfer();
         }
@@ -212,6 +215,19 @@ final class GroupBudget {
     long getProtectedRevision() {
         updateListings();
         return listings.getProtectedRevision();
+    }
+
+    /** Returns true if a list, and not a state transfer, determines {@link #getPinnedWindowBytes}. */
+    boolean isThrottledByListing() {
+        return isThrottledByListing;
+    }
+
+    boolean isInShortListingGrace() {
+        return isThrottledByListing && listings.isInShortGrace();
+    }
+
+    void onWriteRefusedForListing() {
+        listings.onWriteRefused();
     }
 
     boolean admitsLargeWrite(long costBytes) {

@@ -24,15 +24,21 @@ final class GroupCapacity {
 
     private static final int NEARLY_FULL_PERCENT = 90;
 
+    /** While no member is nearly full, small writes may add this fraction to the window of a list. */
+    private static final int LISTING_ALLOWANCE_DIVISOR = 16;
+
     private final HostedGroup group;
     private final MemoryLedger ledger;
     private final WriteWindow essentialWindow = new WriteWindow();
     private final WriteWindow pinnedWindow = new WriteWindow();
+    private final WriteWindow listingAllowance = new WriteWindow();
     private List<String> memberNames = List.of();
     private List<MemberCapacity> members = List.of();
 
     /** The member for which the last write had to wait. */
     private @Nullable String blockingMember;
+
+    private boolean isBlockedByListing;
 
     GroupCapacity(HostedGroup group, MemoryLedger ledger) {
         this.group = group;
@@ -55,14 +61,19 @@ final class GroupCapacity {
         long pinnedWindowBytes = group.getBudget().getPinnedWindowBytes();
         boolean isPinned = pinnedWindowBytes != Long.MAX_VALUE;
         pinnedWindow.refill(pinnedWindowBytes, nowNanos);
-        blockingMember = isPinned
-                        && !(pinnedWindow.isOpen()
-                                && (isSmall || group.getBudget().admitsLargeWrite(costBytes)))
-                ? group.getNodeName()
-                : findClosedWindow(costBytes, isSmall, nowNanos);
+        boolean usesAllowance =
+                isSmall && !pinnedWindow.isOpen() && group.getBudget().isInShortListingGrace();
+        if (usesAllowance) {
+            listingAllowance.refill(pinnedWindowBytes / LISTING_ALLOWANCE_DIVISOR, nowNanos);
+        }
+        WriteWindow window = usesAllowance ? listingAllowance : pinnedWindow;
+        boolean isBlockedByPin =
+                isPinned && !(window.isOpen() && (isSmall || group.getBudget().admitsLargeWrite(costBytes)));
+        isBlockedByListing = isBlockedByPin && group.getBudget().isThrottledByListing();
+        blockingMember = isBlockedByPin ? group.getNodeName() : findClosedWindow(costBytes, isSmall, nowNanos);
         if (blockingMember == null) {
             members.forEach(member -> member.chargeWrite(costBytes, isSmall));
-            pinnedWindow.charge(isPinned ? costBytes : 0);
+            window.charge(isPinned ? costBytes : 0);
             return true;
         }
         essentialWindow.refill(ESSENTIAL_WINDOW_BYTES, nowNanos);
@@ -152,8 +163,18 @@ final class GroupCapacity {
                         : report.getLimitBytes() - report.getUsedBytes());
     }
 
+    /** A write has waited too long, and its client must retry it. */
+    void onWriteRefused() {
+        if (isBlockedByListing) {
+            group.getBudget().onWriteRefusedForListing();
+        }
+    }
+
     /** Returns the message for a write that has waited too long. */
     String describeDelay() {
+        if (isBlockedByListing) {
+            return "the write waits for a list or backup that needs the namespace's history_bytes";
+        }
         return blockingMember == null
                 ? "the log of the group is full"
                 : "the write waits for node " + blockingMember + " to free "

@@ -181,6 +181,7 @@ final class GroupRequests implements CallerListener {
                 return false;
             }
             refusedWrites.addWrite(open.request);
+            group.getCapacity().onWriteRefused();
         }
         open.refuseAsOverloaded(group.getCapacity().describeDelay());
         return true;

@@ -28,6 +28,9 @@ final class ListingThrottle {
     /** Between two short protections, so that successive lists do not slow the writes without a bound. */
     private static final long SHORT_GRACE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The interval after a short protection that caused retries. It exceeds the default timeout of a write. */
+    private static final long SHORT_GRACE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private long throttlingRevision = HistoryPins.NO_REVISION;
     private long deadlineNanos;
     private boolean isProtecting;
@@ -38,6 +41,7 @@ final class ListingThrottle {
     private long shortGraceRevision = HistoryPins.NO_REVISION;
     private long shortGraceDeadlineNanos;
     private long lastShortGraceNanos;
+    private long shortGraceIntervalNanos = SHORT_GRACE_INTERVAL_NANOS;
     private boolean isInShortGrace;
 
     /**
@@ -74,12 +78,24 @@ final class ListingThrottle {
             return;
         }
         if (shortGraceRevision == HistoryPins.NO_REVISION
-                || (revision != shortGraceRevision && nowNanos - lastShortGraceNanos >= SHORT_GRACE_INTERVAL_NANOS)) {
+                || (revision != shortGraceRevision && nowNanos - lastShortGraceNanos >= shortGraceIntervalNanos)) {
+            shortGraceIntervalNanos = SHORT_GRACE_INTERVAL_NANOS;
             shortGraceDeadlineNanos = nowNanos + SHORT_GRACE_NANOS;
         }
         shortGraceRevision = revision;
         isInShortGrace = nowNanos - shortGraceDeadlineNanos < 0 && listedBytes - limitBytes <= getMaxExcessBytes();
         lastShortGraceNanos = isInShortGrace ? nowNanos : lastShortGraceNanos;
+    }
+
+    boolean isInShortGrace() {
+        return isInShortGrace;
+    }
+
+    /** A write has waited too long for {@link #getWindowBytes}. Its retry must not wait for the next list too. */
+    void onWriteRefused() {
+        if (isInShortGrace) {
+            shortGraceIntervalNanos = SHORT_GRACE_BACKOFF_NANOS;
+        }
     }
 
     /** Returns by how much the history may exceed the limit within {@link #SHORT_GRACE_NANOS}. */

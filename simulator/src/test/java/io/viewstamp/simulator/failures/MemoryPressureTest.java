@@ -39,6 +39,7 @@ import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -583,8 +584,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThat(cluster.getNowMillis() - startMillis).isLessThan(10_000);
     }
 
-    @Test
-    void historyOfAnUnavailableNamespaceDelaysNoOverwriteInAnother() {
+    private void startClusterWithUnavailableEmptiedNamespace() {
         cluster = ScriptedCluster.startInitialized(5, seed);
         cluster.restartWithLimits(LIMITS, List.of("n3"));
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
@@ -597,6 +597,19 @@ class MemoryPressureTest extends ScriptedFailureTest {
         cluster.runForMillis(500);
         cluster.getNode("n1").kill();
         cluster.getNode("n2").kill();
+    }
+
+    @Test
+    @ExpectedFailure("The deleted keys of an unavailable namespace stay in memory, and leave no room for new keys")
+    void historyOfAnUnavailableNamespaceRefusesNoNewKeyInAnother() {
+        startClusterWithUnavailableEmptiedNamespace();
+
+        assertThatCode(() -> putValues("new", 150)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void historyOfAnUnavailableNamespaceDelaysNoOverwriteInAnother() {
+        startClusterWithUnavailableEmptiedNamespace();
 
         assertThatThrownBy(() -> putValues("new", 150)).hasCauseInstanceOf(QuotaExceededException.class);
         IntStream.range(0, 100).forEach(_ -> client.put("probe", VALUE));
@@ -824,6 +837,53 @@ class MemoryPressureTest extends ScriptedFailureTest {
                     .as("puts after page %d", pageIndex)
                     .allSatisfy(put -> assertThat(put).isCompleted());
         }
+    }
+
+    /** The keys take about 70% of the limit of {@code memory_bytes}. Each list ends as compacted, and is repeated. */
+    @Test
+    void repeatedListsDelayWritesOnlyOnceIfNoMemberIsNearlyFull() {
+        startCluster(LIMITS);
+        putValues("key", 160);
+        ScriptedClient reader = new ScriptedClient(cluster, "reader");
+        List<ScriptedClient> writers = IntStream.range(0, 40)
+                .mapToObj(index -> new ScriptedClient(cluster, "writer" + index))
+                .toList();
+        RangeRequest.Builder range = RangeRequest.newBuilder()
+                .setKey(ByteString.copyFromUtf8("k"))
+                .setRangeEnd(ByteString.copyFromUtf8("l"))
+                .setLimit(1);
+        List<CompletableFuture<Long>> largePuts = new ArrayList<>();
+        List<CompletableFuture<Long>> smallPutMillis = new ArrayList<>();
+
+        for (int pageIndex = 0; pageIndex < 100; pageIndex++) {
+            reader.await(reader.namespace
+                    .getRaw()
+                    .call(Request.newBuilder().setRange(range).build())
+                    .thenApply(response -> response.getRange())
+                    .thenApply(page -> range.setRevision(
+                                    range.getRevision() == 0 ? page.getRevision() : range.getRevision())
+                            .setKey(page.getKeyValues(0).getKey().concat(ByteString.copyFrom(new byte[1]))))
+                    .exceptionally(failure -> {
+                        assertThat(failure).hasCauseInstanceOf(CompactedException.class);
+                        return range.clearRevision().setKey(ByteString.copyFromUtf8("k"));
+                    }));
+            long startMillis = cluster.getNowMillis();
+            smallPutMillis.add(
+                    client.namespace.putAsync("small", "x").thenApply(_ -> cluster.getNowMillis() - startMillis));
+            largePuts.addAll(client.startCalls(
+                    6,
+                    40,
+                    index -> writers.get((largePuts.size() + index) % writers.size())
+                            .namespace
+                            .putAsync("key0", VALUE)));
+        }
+        cluster.runForMillis(1000);
+
+        assertThat(largePuts)
+                .filteredOn(put -> !put.isDone() || put.isCompletedExceptionally())
+                .isEmpty();
+        assertThat(smallPutMillis)
+                .allSatisfy(millis -> assertThat(client.await(millis)).isLessThan(2000));
     }
 
     /** The keys take about 70% or 85% of the limit of {@code memory_bytes}, and the list takes about 2 s. */
