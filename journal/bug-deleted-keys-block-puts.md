@@ -14,4 +14,8 @@ are refused with `QUOTA_EXCEEDED` and overwrites continue.
 **Test.** `MemoryPressureTest.historyOfADeletionWithAnIdleWatchDelaysNoNewKey` and `historyOfAnUnavailableNamespaceDelaysNoOverwriteInAnother` failed without the fix.
 The tester's two scripts without a fault pass, and the third gets the refusal.
 
+**Open.** Only a logged compaction frees history, so that refusal lasts until the namespace is available. `historyOfAnUnavailableNamespaceRefusesNoNewKeyInAnother` is expected to fail.
+
+**Release 0.2.0** had no timeout in these scripts. With a heap of 210 MiB, which gives it a similar budget, it gave the same refusal.
+
 **Cost.** A watch that has not received a large deletion when the heap runs short ends as compacted.
