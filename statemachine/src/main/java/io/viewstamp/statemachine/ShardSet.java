@@ -91,7 +91,7 @@ abstract sealed class ShardSet permits LevelOneShardSet, ManagedShardSet {
     }
 
     /** Each grant copies its member's value and cannot be refused, so every shard reserves the largest value. */
-    private long computeBytesPerShard(int minValueBytes) {
+    final long computeBytesPerShard(int minValueBytes) {
         int largestValueBytes = memberCountByValueBytes.isEmpty() ? 0 : memberCountByValueBytes.lastKey();
         return ElectionBudget.getEntryBytes(name, ByteString.EMPTY) + Math.max(minValueBytes, largestValueBytes);
     }

@@ -70,6 +70,20 @@ final class ShardSets {
         return shardSet != null && shardSet.isVisible() ? shardSet : null;
     }
 
+    /** As {@link #findShardSet}, but includes an unlisted set that {@link #manage} accepts. */
+    @Nullable
+    ShardSet findManageableSet(String name) {
+        ShardSet shardSet = shardSets.get(name);
+        return shardSet != null && !shardSet.isReplaceable() ? shardSet : findShardSet(name);
+    }
+
+    /** As {@link #findShardSet}, but includes an unlisted set that {@link #join} reuses for {@code request}. */
+    @Nullable
+    ShardSet findJoinTarget(JoinShardSetRequest request) {
+        ShardSet shardSet = shardSets.get(request.getShardSet());
+        return shardSet != null && shardSet.acceptsShardCount(request) ? shardSet : findShardSet(request.getShardSet());
+    }
+
     ShardSet getShardSet(String name) {
         ShardSet shardSet = findShardSet(name);
         if (shardSet == null) {

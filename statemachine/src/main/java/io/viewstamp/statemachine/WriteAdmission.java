@@ -38,6 +38,9 @@ final class WriteAdmission {
     /** The client table takes a result of this size even beyond the reserve. It covers the longest key. */
     private static final int MAX_SMALL_RESULT_BYTES = 8 * 1024;
 
+    /** How far small results may take a member beyond its reserve. Less than its margin for catching up. */
+    private static final long SMALL_RESULT_MARGIN_BYTES = 1 << 20;
+
     /** Fails its transaction in the same way as {@link #FAILING_COMMAND}. */
     private static final RangeRequest FAILING_READ = RangeRequest.newBuilder()
             .setKey(ByteString.copyFrom(new byte[1]))
@@ -73,15 +76,16 @@ final class WriteAdmission {
         // Deleting a namespace needs writes to the catalog.
         String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
         if (shortage != null && !enlargesState(command)) {
-            if (cost.getResultBytes() <= MAX_SMALL_RESULT_BYTES) {
+            boolean isWithinMargin = context.findMemberShortage(-SMALL_RESULT_MARGIN_BYTES, true) == null;
+            if (cost.getResultBytes() <= (isWithinMargin ? MAX_SMALL_RESULT_BYTES : 0)) {
                 shortage = null;
             } else if (command.hasTxn()
                     && !containsOperation(
                             command.getTxn(), operation -> operation.getPut().getReturnPrevious())) {
                 // Only the execution shows whether a branch with a read runs.
                 lastRefusal = createRefusal(shortage);
-                entry.setWrite(
-                        write.toBuilder().setCommand(command.toBuilder().setTxn(replaceReads(command.getTxn()))));
+                entry.setWrite(write.toBuilder()
+                        .setCommand(command.toBuilder().setTxn(replaceLargeReads(command.getTxn(), isWithinMargin))));
                 cost = estimateCost(entry.getWrite());
                 shortage = null;
             }
@@ -115,18 +119,49 @@ final class WriteAdmission {
         };
     }
 
-    /** Replaces each read whose result may be large with {@link #FAILING_READ}. */
-    private static TxnRequest replaceReads(TxnRequest txn) {
+    /** Keeps counts and a few keys without values: beyond the margin only those that {@code txn} deletes, as a release does. */
+    private static TxnRequest replaceLargeReads(TxnRequest txn, boolean isWithinMargin) {
+        boolean hasSmallKeyReads = computeKeyReadBytes(txn) <= MAX_SMALL_RESULT_BYTES;
+        return replaceReads(
+                txn,
+                read -> read.getCountOnly()
+                        || (hasSmallKeyReads && isKeyRead(read) && (isWithinMargin || deletesKey(txn, read.getKey()))));
+    }
+
+    private static boolean isKeyRead(RangeRequest read) {
+        return read.getKeysOnly() && read.getRangeEnd().isEmpty();
+    }
+
+    private static boolean deletesKey(TxnRequest txn, ByteString key) {
+        return containsOperation(
+                txn, operation -> operation.getDeleteRange().getKey().equals(key));
+    }
+
+    private static long computeKeyReadBytes(TxnRequest txn) {
+        return Math.max(computeKeyReadBytes(txn.getSuccessList()), computeKeyReadBytes(txn.getFailureList()));
+    }
+
+    private static long computeKeyReadBytes(List<TxnOperation> operations) {
+        long bytes = 0;
+        for (TxnOperation operation : operations) {
+            if (operation.hasTxn()) {
+                bytes += computeKeyReadBytes(operation.getTxn());
+            } else if (isKeyRead(operation.getRange())) {
+                bytes += Records.HEADER_BYTES + operation.getRange().getKey().size();
+            }
+        }
+        return bytes;
+    }
+
+    /** Replaces each read that fails {@code isAdmitted} with {@link #FAILING_READ}. */
+    private static TxnRequest replaceReads(TxnRequest txn, Predicate<RangeRequest> isAdmitted) {
         TxnRequest.Builder replaced = txn.toBuilder();
         for (List<TxnOperation.Builder> branch :
                 List.of(replaced.getSuccessBuilderList(), replaced.getFailureBuilderList())) {
             for (TxnOperation.Builder operation : branch) {
-                RangeRequest read = operation.getRange();
-                boolean isSmall = read.getCountOnly()
-                        || (read.getKeysOnly() && read.getRangeEnd().isEmpty());
                 if (operation.hasTxn()) {
-                    operation.setTxn(replaceReads(operation.getTxn()));
-                } else if (operation.hasRange() && !isSmall) {
+                    operation.setTxn(replaceReads(operation.getTxn(), isAdmitted));
+                } else if (operation.hasRange() && !isAdmitted.test(operation.getRange())) {
                     operation.setRange(FAILING_READ);
                 }
             }
@@ -300,13 +335,20 @@ final class WriteAdmission {
 
     /** Every shard may come to hold the value of the joining member. */
     private long estimateGrowth(JoinShardSetRequest join) {
-        ShardSet existing = state.shardSets.findShardSet(join.getShardSet());
+        ShardSet existing = state.shardSets.findJoinTarget(join);
         int existingCount = existing == null ? 0 : existing.elections.size();
         int shardCount = Math.max(existingCount, join.getShardCount());
         long entryBytes = ElectionBudget.getEntryBytes(join.getShardSet(), join.getValue());
         long shardBytes = existing == null
                 ? shardCount * entryBytes
                 : existing.computeAddedBytes(shardCount, join.getValue().size());
+        shardBytes = Math.max(
+                shardBytes,
+                computeBytesAfterBacklog(
+                        join.getShardSet(),
+                        existing,
+                        shardCount,
+                        join.getValue().size()));
         return estimateElections(
                 shardBytes + entryBytes + ElectionBudget.getEntryBytes(join.getInstanceId(), join.getValue()),
                 shardCount - existingCount,
@@ -314,13 +356,32 @@ final class WriteAdmission {
     }
 
     private long estimateGrowth(ManageShardSetRequest request) {
-        ShardSet existing = state.shardSets.findShardSet(request.getShardSet());
-        return existing == null || request.getResize() <= existing.elections.size()
-                ? 0
-                : estimateElections(
-                        existing.computeAddedBytes(request.getResize(), 0),
-                        request.getResize() - existing.elections.size(),
-                        0);
+        String name = request.getShardSet();
+        ShardSet existing = state.shardSets.findManageableSet(name);
+        long addedCount = (long) request.getResize() - (existing == null ? 0 : existing.elections.size());
+        if (addedCount <= 0 || (existing == null && backlog.findShardSetSize(name) == null)) {
+            return 0;
+        }
+        long shardBytes = existing == null
+                ? addedCount * ElectionBudget.getEntryBytes(name, ByteString.EMPTY)
+                : existing.computeAddedBytes(request.getResize(), 0);
+        return estimateElections(
+                Math.max(shardBytes, computeBytesAfterBacklog(name, existing, request.getResize(), 0)), addedCount, 0);
+    }
+
+    /** As {@link ShardSet#computeAddedBytes} once the set's unapplied joins and resizes have succeeded, or 0 if it has none. */
+    private long computeBytesAfterBacklog(String name, @Nullable ShardSet existing, int shardCount, int valueBytes) {
+        WriteCost.ShardSetSize unapplied = backlog.findShardSetSize(name);
+        if (unapplied == null) {
+            return 0;
+        }
+        long entryBytes = ElectionBudget.getEntryBytes(name, ByteString.EMPTY);
+        long previousCount = Math.max(unapplied.shardCount(), existing == null ? 0 : existing.elections.size());
+        long previousBytesPerShard = existing == null
+                ? entryBytes + unapplied.valueBytes()
+                : existing.computeBytesPerShard(unapplied.valueBytes());
+        return Math.max(previousCount, shardCount) * Math.max(previousBytesPerShard, entryBytes + valueBytes)
+                - previousCount * previousBytesPerShard;
     }
 
     private long estimateGrowth(TxnRequest txn, boolean subtractReplaced) {

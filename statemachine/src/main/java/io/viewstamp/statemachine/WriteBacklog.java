@@ -2,9 +2,11 @@ package io.viewstamp.statemachine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.viewstamp.statemachine.WriteCost.ShardSetSize;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the writes that a primary has logged and not yet applied. No member has measured their memory, and every read
@@ -25,14 +27,23 @@ final class WriteBacklog {
     private static final long MAX_SHORT_WRITE_RECORD_COUNT = 256;
 
     private record UnappliedWrite(
-            long opNumber, long bytes, long recordCount, long smallPutBytes, Map<ByteString, Integer> largeValues) {}
+            long opNumber,
+            long bytes,
+            long recordCount,
+            long smallPutBytes,
+            Map<ByteString, Integer> largeValues,
+            @Nullable ShardSetSize shardSetSize) {}
 
     /** @param opNumber of the last write that stores a large value under the key */
     private record LargestValue(int bytes, long opNumber) {}
 
+    /** @param opNumber of the last join or resize of the set */
+    private record LargestShardSet(ShardSetSize size, long opNumber) {}
+
     private final ArrayDeque<UnappliedWrite> writes = new ArrayDeque<>();
     private final TreeMap<ByteString, LargestValue> largestValuesByKey =
             new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    private final TreeMap<String, LargestShardSet> largestShardSetsByName = new TreeMap<>();
     private long smallPutBytes;
     private long smallWriteBytes;
     private long largeWriteBytes;
@@ -45,9 +56,21 @@ final class WriteBacklog {
 
     void addWrite(long opNumber, WriteCost cost) {
         UnappliedWrite write = new UnappliedWrite(
-                opNumber, cost.getBytes(), cost.getRecordCount(), cost.getSmallPutBytes(), cost.getLargeValues());
+                opNumber,
+                cost.getBytes(),
+                cost.getRecordCount(),
+                cost.getSmallPutBytes(),
+                cost.getLargeValues(),
+                cost.getShardSetSize());
         writes.add(write);
         countWrite(write, 1);
+        ShardSetSize size = write.shardSetSize();
+        if (size != null) {
+            largestShardSetsByName.merge(
+                    size.name(),
+                    new LargestShardSet(size, opNumber),
+                    (earlier, _) -> new LargestShardSet(earlier.size().mergeMaximums(size), opNumber));
+        }
         write.largeValues()
                 .forEach((key, bytes) -> largestValuesByKey.merge(
                         key,
@@ -59,6 +82,11 @@ final class WriteBacklog {
         if (!writes.isEmpty() && writes.element().opNumber() == opNumber) {
             UnappliedWrite write = writes.remove();
             countWrite(write, -1);
+            ShardSetSize size = write.shardSetSize();
+            if (size != null) {
+                largestShardSetsByName.computeIfPresent(
+                        size.name(), (_, largest) -> largest.opNumber() == opNumber ? null : largest);
+            }
             for (ByteString key : write.largeValues().keySet()) {
                 largestValuesByKey.computeIfPresent(key, (_, value) -> value.opNumber() == opNumber ? null : value);
             }
@@ -73,6 +101,13 @@ final class WriteBacklog {
         }
         recordCount += sign * write.recordCount();
         smallPutBytes += sign * write.smallPutBytes();
+    }
+
+    /** Returns the maximums of the unapplied joins and resizes of the set {@code name}, or null if it has none. */
+    @Nullable
+    ShardSetSize findShardSetSize(String name) {
+        LargestShardSet largest = largestShardSetsByName.get(name);
+        return largest == null ? null : largest.size();
     }
 
     /** Returns an upper bound of the length of {@code maxCount} records that unapplied writes may store in {@code range}. */

@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.TxnOperation;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates, before a write is logged, what its execution takes on every member. A short request can copy values, cache
@@ -26,6 +29,14 @@ final class WriteCost {
 
     /** A range with more records is assumed to hold the largest of its lock queue, or else of the namespace. */
     private static final int MAX_MEASURED_RECORD_COUNT = 256;
+
+    /** The shard count and the size of a member's value that a join or a resize may give the set {@code name}. */
+    record ShardSetSize(String name, int shardCount, int valueBytes) {
+        ShardSetSize mergeMaximums(ShardSetSize other) {
+            return new ShardSetSize(
+                    name, Math.max(shardCount, other.shardCount), Math.max(valueBytes, other.valueBytes));
+        }
+    }
 
     /** The heap beyond that of the log entry: new records, the history, and the cached result. */
     private long effectBytes;
@@ -41,6 +52,8 @@ final class WriteCost {
 
     /** By key, the length of each record above {@link WriteBacklog#MAX_UNTRACKED_VALUE_BYTES} that the write may store. */
     private Map<ByteString, Integer> largeValues = Map.of();
+
+    private @Nullable ShardSetSize shardSetSize;
 
     private final NamespaceState state;
     private final WriteBacklog backlog;
@@ -69,6 +82,14 @@ final class WriteCost {
             case REGISTER_CLIENT -> cost.effectBytes = HeapSizes.CLIENT_BYTES;
             default -> cost.effectBytes = growthBytes;
         }
+        if (command.hasJoinShardSet()) {
+            JoinShardSetRequest join = command.getJoinShardSet();
+            cost.shardSetSize = new ShardSetSize(
+                    join.getShardSet(), join.getShardCount(), join.getValue().size());
+        } else if (command.getManageShardSet().hasResize() && growthBytes > 0) {
+            ManageShardSetRequest request = command.getManageShardSet();
+            cost.shardSetSize = new ShardSetSize(request.getShardSet(), request.getResize(), 0);
+        }
         return cost;
     }
 
@@ -83,6 +104,11 @@ final class WriteCost {
 
     long getSmallPutBytes() {
         return smallPutBytes;
+    }
+
+    @Nullable
+    ShardSetSize getShardSetSize() {
+        return shardSetSize;
     }
 
     long getRecordCount() {

@@ -129,6 +129,40 @@ class WriteAdmissionTest {
         assertThat(group.primary.getInfo().getKeyCount()).isZero();
     }
 
+    @Test
+    void smallResultsAreRefusedFarBeyondTheReserve() {
+        long revision = group.execute(put("counter", "0")).getRevision();
+        group.execute(put("config", "x".repeat(7000)));
+        group.freeBytes = -(2 << 20);
+
+        Command.Builder update = executeAll(put("counter", "1"));
+        update.getTxnBuilder().addSuccessBuilder().setRange(Requests.selectRange("config", ""));
+        assertThat(group.getFailureCode(update)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+        Command.Builder exchange = put("config", "y".repeat(7000));
+        exchange.getPutBuilder().setReturnPrevious(true);
+        assertThat(group.getFailureCode(exchange)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+
+        group.execute(createConditionalWrite("counter", revision, put("counter", "1")));
+        Command.Builder release = createConditionalWrite("config", 0, delete("config", ""));
+        release.getTxnBuilder().getFailureBuilder(0).getRangeBuilder().setKeysOnly(true);
+        assertThat(group.execute(release).getTxn().getResults(0).getRange().getKeyValuesCount())
+                .isOne();
+    }
+
+    @Test
+    void manyReadsOfALongKeyNeedTheReserve() {
+        String longKey = "k".repeat(4096);
+        group.execute(put(longKey, ""));
+        group.freeBytes = -1;
+
+        Command.Builder command = createConditionalWrite(longKey, 0, delete(longKey, ""));
+        command.getTxnBuilder().getFailureBuilder(0).getRangeBuilder().setKeysOnly(true);
+        for (int index = 0; index < 10; index++) {
+            command.getTxnBuilder().addFailure(command.getTxn().getFailure(0));
+        }
+        assertThat(group.getFailureCode(command)).isEqualTo(FailureCode.QUOTA_EXCEEDED);
+    }
+
     private static Command.Builder createConditionalWrite(String key, long modRevision, Command.Builder operation) {
         Command.Builder command = executeAll(operation);
         command.getTxnBuilder()
