@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -673,23 +674,27 @@ class EtcdFaultTest {
         for (int index = 0; index < 100; index++) {
             txn.addSuccessBuilder().getDeleteRangeBuilder().setKey(copyFromUtf8("/locks/" + index));
         }
-        CompletableFuture<?> lastAcquisition = runReleaseAmongAcquisitions(
+        List<CompletableFuture<?>> delayedCalls = runReleaseAmongAcquisitions(
                 caller -> assertThatCode(() -> caller.call(EtcdMethods.TXN, txn.build()))
                         .doesNotThrowAnyException(),
                 () -> {
                     keys.delete(key);
                     return createAcquisition(key, client.grantLease(600));
-                });
+                },
+                acquisition -> client.callAsync(EtcdMethods.TXN, acquisition));
 
-        assertThatCode(lastAcquisition::join).doesNotThrowAnyException();
+        assertThat(delayedCalls).allSatisfy(call -> assertThatCode(call::join).doesNotThrowAnyException());
     }
 
     /**
      * Acquires a lock before each PING of {@code release}. The native API reports a delay at once, so the PING need not wait for
-     * its end. Returns the etcd call that repeats the last delayed acquisition.
+     * its end. Returns the etcd calls with which {@code repetition} repeats the delayed acquisitions.
      */
-    private CompletableFuture<?> runReleaseAmongAcquisitions(
-            Consumer<EtcdClient> release, Supplier<Etcd.TxnRequest> acquisitions) {
+    private List<CompletableFuture<?>> runReleaseAmongAcquisitions(
+            Consumer<EtcdClient> release,
+            Supplier<Etcd.TxnRequest> acquisitions,
+            Function<Etcd.TxnRequest, CompletableFuture<?>> repetition) {
+        Queue<Throwable> refusals = new ConcurrentLinkedQueue<>();
         Deque<CompletableFuture<?>> delayedCalls = new ConcurrentLinkedDeque<>();
         try (PingRelay relay = new PingRelay(backup.getEtcdAddress(), () -> {
                     Etcd.TxnRequest acquisition = acquisitions.get();
@@ -699,18 +704,21 @@ class EtcdFaultTest {
                             .setKey(put.getKey())
                             .setSessionId(put.getLease())
                             .setReacquiresLock(true);
-                    if (catchThrowable(keys.getRaw().execute(command.build(), 0)::join) != null) {
-                        delayedCalls.add(client.callAsync(EtcdMethods.TXN, acquisition));
+                    Throwable refusal = catchThrowable(keys.getRaw().execute(command.build(), 0)::join);
+                    if (refusal != null) {
+                        refusals.add(refusal);
+                        delayedCalls.add(repetition.apply(acquisition));
                     }
                     return true;
                 });
                 EtcdClient distant = new EtcdClient(relay.getAddress(), namespace)) {
             release.accept(distant);
         }
-        assertThat(delayedCalls)
+        assertThat(refusals)
                 .as("the acquisitions that were not acknowledged before the release")
-                .isNotEmpty();
-        return delayedCalls.getLast();
+                .isNotEmpty()
+                .allSatisfy(refusal -> assertThat(refusal).hasMessageContaining("acquisition_delay_millis"));
+        return List.copyOf(delayedCalls);
     }
 
     private void acquireDuringUnlock(Etcd.TxnRequest acquisition, ByteString key) {
@@ -778,17 +786,27 @@ class EtcdFaultTest {
         assertThat(keys.list("lock/").entries()).isEmpty();
     }
 
-    @Test
-    void leaseThatKeepsAcquiringLocksCanBeRevoked() {
-        long lease = client.grantLease(600);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaseThatKeepsAcquiringLocksCanBeRevoked(boolean usesLockService) {
+        Etcd.LockRequest lock = createLockRequest();
+        long lease = lock.getLease();
 
-        CompletableFuture<?> lastAcquisition = runReleaseAmongAcquisitions(
+        List<CompletableFuture<?>> delayedCalls = runReleaseAmongAcquisitions(
                 caller -> caller.call(
                         EtcdMethods.LEASE_REVOKE,
                         Etcd.LeaseId.newBuilder().setId(lease).build()),
-                () -> createAcquisition(copyFromUtf8("lock/" + Long.toHexString(lease)), lease));
+                () -> createAcquisition(copyFromUtf8("lock/" + Long.toHexString(lease)), lease),
+                acquisition -> usesLockService
+                        ? client.callAsync(EtcdMethods.LOCK, lock)
+                        : client.callAsync(EtcdMethods.TXN, acquisition));
 
-        assertThatThrownBy(lastAcquisition::join).hasMessageContaining("lease not found");
+        assertThatThrownBy(delayedCalls.getLast()::join).hasMessageContaining("lease not found");
+        // An earlier call succeeds if its delay ends before the revocation.
+        assertThat(delayedCalls)
+                .map(call -> catchThrowable(call::join))
+                .filteredOn(error -> error != null)
+                .allSatisfy(error -> assertThat(error).hasMessageContaining("lease not found"));
         assertThat(keys.list("lock/").entries()).isEmpty();
     }
 

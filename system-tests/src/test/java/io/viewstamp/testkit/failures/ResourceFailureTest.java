@@ -149,6 +149,9 @@ class ResourceFailureTest {
         Leadership leadership = session.campaign("listing", "");
         writeFirstAndLastKey(0);
 
+        // This listing shares its client with the renewals of the session.
+        checkListingDuringWrites(namespace);
+
         // The delay makes the listing last for seconds on any machine, so that it cannot end before the first write.
         cluster.getProxy()
                 .setFaultBothWays(
@@ -156,18 +159,10 @@ class ResourceFailureTest {
         try (ViewstampClient reader = cluster.newProxiedClientBuilder("reader")
                 .timeout(Duration.ofMinutes(1))
                 .build()) {
-            CompletableFuture<Page> listing = reader.getNamespace("default").listAsync("large/");
-            for (int round = 1; !listing.isDone(); round++) {
-                writeFirstAndLastKey(round);
-            }
-
-            List<Entry> entries = listing.join().entries();
-            assertThat(entries.size()).isEqualTo(52);
-            assertThat(entries.getLast().valueString())
-                    .isEqualTo(entries.getFirst().valueString());
+            long revision = checkListingDuringWrites(reader.getNamespace("default"));
             assertThat(namespace.get("large/z").orElseThrow().modRevision())
                     .as("a write happened between the pages")
-                    .isGreaterThan(listing.join().revision());
+                    .isGreaterThan(revision);
         } finally {
             cluster.getProxy().heal();
         }
@@ -178,6 +173,19 @@ class ResourceFailureTest {
         assertThat(namespace.withFence(leadership.getFencingToken()).put("fenced", "value"))
                 .isPositive();
         session.close();
+    }
+
+    /** Returns the revision of the listing. */
+    private long checkListingDuringWrites(Namespace reader) {
+        CompletableFuture<Page> listing = reader.listAsync("large/");
+        for (int round = 1; !listing.isDone(); round++) {
+            writeFirstAndLastKey(round);
+        }
+
+        List<Entry> entries = listing.join().entries();
+        assertThat(entries.size()).isEqualTo(52);
+        assertThat(entries.getLast().valueString()).isEqualTo(entries.getFirst().valueString());
+        return listing.join().revision();
     }
 
     private void writeFirstAndLastKey(int round) {

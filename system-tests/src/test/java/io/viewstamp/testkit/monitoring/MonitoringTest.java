@@ -85,6 +85,11 @@ class MonitoringTest {
                 () -> getPath(node, "/ready").status() == status);
     }
 
+    /** The listener reuses the result of each query for 500 ms. */
+    private static void waitForCacheExpiry() throws InterruptedException {
+        Thread.sleep(500);
+    }
+
     private static Map<String, Double> scrapeSeries(LocalNode node) {
         return getPath(node, "/metrics")
                 .body()
@@ -329,6 +334,7 @@ class MonitoringTest {
         cluster.getClient().getNamespace("default").put("during", "outage");
         waitForValue(survivor, "viewstamp_nodes{state=\"dead\"}", 1);
         waitForReadiness(survivor, 200);
+        waitForCacheExpiry();
         assertThat(scrapeSeries(survivor).get("viewstamp_view_changes_total")).isPositive();
         assertThat(scrapeSeries(survivor).get("viewstamp_groups_degraded")).isPositive();
         assertThat(getPath(survivor, "/").body()).contains("Node " + first.getName() + " is dead", "degraded");
@@ -341,8 +347,7 @@ class MonitoringTest {
                 () -> scrapeSeries(survivor).get("viewstamp_groups_without_majority") > 0);
         waitForValue(survivor, "viewstamp_primaries", 0);
         waitForReadiness(survivor, 503);
-        // The listener reuses the result of each query for 500 ms.
-        Thread.sleep(500);
+        waitForCacheExpiry();
         assertThat(getPath(survivor, "/live").status()).isEqualTo(200);
         assertThat(scrapeSeries(survivor).get("viewstamp_groups_not_serving")).isPositive();
         assertThat(getPath(survivor, "/").body())
@@ -354,6 +359,7 @@ class MonitoringTest {
         assertThat(getPath(first, "/ready").status()).isEqualTo(503);
         second.start();
         cluster.getNodes().forEach(node -> waitForReadiness(node, 200));
+        waitForCacheExpiry();
         assertThat(scrapeSeries(first).get("viewstamp_recoveries_total")).isPositive();
         waitForValue(survivor, "viewstamp_groups_not_serving", 0);
         cluster.waitUntilHealthy();
