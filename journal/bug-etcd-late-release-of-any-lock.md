@@ -31,4 +31,4 @@ with that session or of that key fails without effect. A release that conflicts 
 
 A plain Put of an existing key is no acquisition (`pendingReleaseKeepsAKeyThatAPlainPutHasOverwritten`, expected to fail). It cannot be one while
 `frequentWritesOfALockKeyHoldUpNoCall` holds: that test requires a release to succeed although such a put is acknowledged during each of its PINGs, and the primary cannot tell
-whether the client has given up since. A range deletion has no guard either.
+whether the client has given up since. A range deletion has no guard either (`ReacquisitionTest.lateRangeDeletionKeepsALaterAcquisition`, expected to fail).

@@ -112,8 +112,8 @@ final class AcquisitionDelays {
     }
 
     private boolean isPutDelayed(PutRequest put) {
-        return put.getSessionId() != 0
-                && (hasDelay(Target.forSession(put.getSessionId())) || hasDelay(Target.forKey(put.getKey())));
+        long sessionId = Transaction.resolveSessionId(state, put);
+        return sessionId != 0 && (hasDelay(Target.forSession(sessionId)) || hasDelay(Target.forKey(put.getKey())));
     }
 
     private boolean hasDelay(Target target) {

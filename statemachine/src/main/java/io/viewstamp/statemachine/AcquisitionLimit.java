@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import java.util.Arrays;
 
 /** The last acquisitions whose keys a command may delete. Any ephemeral key may be a lock. */
 record AcquisitionLimit(long maxRevision, long maxConfirmationNumber) {
@@ -14,6 +15,12 @@ record AcquisitionLimit(long maxRevision, long maxConfirmationNumber) {
         return command.hasMaxAcquisitionRevision() && state.hasFeatureLevel(3)
                 ? new AcquisitionLimit(command.getMaxAcquisitionRevision(), command.getMaxConfirmationNumber())
                 : UNLIMITED;
+    }
+
+    /** Returns the bits of {@code key} in {@link Session#confirmedKeyBits}. Snapshots and execution depend on this function. */
+    static long computeKeyBits(ByteString key) {
+        long hash = Arrays.hashCode(key.toByteArray()) * 0x9E3779B97F4A7C15L;
+        return (1L << (hash >>> 58)) | (1L << ((hash >>> 52) & 63));
     }
 
     boolean isUnlimited() {
@@ -34,7 +41,8 @@ record AcquisitionLimit(long maxRevision, long maxConfirmationNumber) {
         if (record != null
                 && session != null
                 && (Transaction.computeAcquisitionRevision(state, record) > maxRevision
-                        || session.confirmationNumber > maxConfirmationNumber)) {
+                        || (session.confirmationNumber > maxConfirmationNumber
+                                && (computeKeyBits(key) & ~session.confirmedKeyBits) == 0))) {
             throw new RequestException(Failure.newBuilder()
                     .setCode(FailureCode.FENCED)
                     .setMessage("the command deletes a lock that was acquired after max_acquisition_revision="

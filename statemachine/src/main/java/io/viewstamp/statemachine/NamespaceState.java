@@ -186,6 +186,7 @@ final class NamespaceState {
             if (succeeds) {
                 checkKeyOwner(write.key(), write.value(), write.sessionId(), write.isConditional());
                 keys.put(write.key(), previous, write.value(), write.sessionId());
+                Transaction.recordRewrite(this, previous, write.sessionId(), false);
             }
             if (write.isConditional() && write.sessionId() != 0) {
                 Transaction.recordAcquisition(this, ByteString.copyFrom(write.key()), write.sessionId());
@@ -389,7 +390,7 @@ final class NamespaceState {
                                     operation -> Transaction.recordAcquisition(
                                             this,
                                             operation.getPut().getKey(),
-                                            operation.getPut().getSessionId()));
+                                            Transaction.resolveSessionId(this, operation.getPut())));
                             result.setTxn(response);
                         });
             case COMPACT -> {

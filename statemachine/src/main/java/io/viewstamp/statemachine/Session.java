@@ -27,6 +27,9 @@ final class Session {
     /** Of the last transaction that contained a put of one of the session's keys but did not execute it, or 0. */
     long confirmationNumber;
 
+    /** A Bloom filter of the keys of all such puts; see {@link AcquisitionLimit#computeKeyBits}. */
+    long confirmedKeyBits;
+
     boolean hasEnded;
 
     Session(long id, long generation, long ttlMillis) {

@@ -167,6 +167,8 @@ final class SessionTable {
         long capturedConfirmationNumber = lastConfirmationNumber;
         long[] confirmationNumbers = new long[captured.length];
         Arrays.setAll(confirmationNumbers, index -> captured[index].confirmationNumber);
+        long[] confirmedKeyBits = new long[captured.length];
+        Arrays.setAll(confirmedKeyBits, index -> captured[index].confirmedKeyBits);
         return header -> {
             header.setNextSessionId(capturedNextId)
                     .setMaxLockTtlMillis(capturedLockTtlMillis)
@@ -180,6 +182,7 @@ final class SessionTable {
                         .setTtlMillis(captured[index].ttlMillis)
                         .setReacquisitionRevision(reacquisitionRevisions[index])
                         .setConfirmationNumber(confirmationNumbers[index])
+                        .setConfirmedKeyBits(confirmedKeyBits[index])
                         .setHasEarlierLock(capturedLockSessionIds.contains(captured[index].id))
                         .setIdleSinceMillis(idleSinceMillis[index]));
             }
@@ -197,6 +200,7 @@ final class SessionTable {
             session.idleSinceMillis = state.getIdleSinceMillis();
             session.reacquisitionRevision = state.getReacquisitionRevision();
             session.confirmationNumber = state.getConfirmationNumber();
+            session.confirmedKeyBits = state.getConfirmedKeyBits();
             if (state.getHasEarlierLock()) {
                 earlierLockSessionIds.add(session.id);
             }

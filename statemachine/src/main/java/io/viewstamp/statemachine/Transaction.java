@@ -167,10 +167,19 @@ final class Transaction implements ResumableTask<TxnResponse> {
                 : PutResponse.getDefaultInstance();
         budget.chargeRecord(value.size() + (previous == null ? 0 : previous.length));
         state.keys.put(key, previous, value, sessionId);
-        if (request.getReacquiresLock() && previous != null && sessionId != 0 && state.hasFeatureLevel(3)) {
+        recordRewrite(state, previous, sessionId, request.getReacquiresLock());
+        return response;
+    }
+
+    /** A change of a key's session is an acquisition, because the previous session keeps the record of the earlier ones. */
+    static void recordRewrite(
+            NamespaceState state, byte @Nullable [] previous, long sessionId, boolean reacquiresLock) {
+        if (previous != null
+                && sessionId != 0
+                && (reacquiresLock || Records.getSessionId(previous) != sessionId)
+                && state.hasFeatureLevel(3)) {
             state.sessions.getSession(sessionId, 0).reacquisitionRevision = state.keys.getRevision() + 1;
         }
-        return response;
     }
 
     private ResumableTask<Boolean> startComparison(Compare compare) {
@@ -221,9 +230,16 @@ final class Transaction implements ResumableTask<TxnResponse> {
         Session session = state.sessions.getSession(sessionId, 0);
         if (Records.getModRevision(record) <= state.keys.getRevision()) {
             session.confirmationNumber = ++state.sessions.lastConfirmationNumber;
+            session.confirmedKeyBits |= AcquisitionLimit.computeKeyBits(key);
         } else if (Records.getCreateRevision(record) <= state.keys.getRevision()) {
             session.reacquisitionRevision = Records.getModRevision(record);
         }
+    }
+
+    /** Returns the session that {@code put} names, or with keep_session that of its key, or 0. */
+    static long resolveSessionId(NamespaceState state, PutRequest put) {
+        byte[] record = put.getKeepSession() ? state.keys.tree.get(put.getKey().toByteArray()) : null;
+        return record == null ? put.getSessionId() : Records.getSessionId(record);
     }
 
     /** For an ephemeral {@code record}. A session records only its last reacquisition, which may be that of another key. */

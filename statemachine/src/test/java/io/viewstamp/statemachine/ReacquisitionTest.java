@@ -22,9 +22,11 @@ import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReacquisitionTest {
     @Test
@@ -128,6 +130,89 @@ class ReacquisitionTest {
         assertThat(countKeys(group)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transactionWithAPutThatKeepsTheSessionIsAnAcquisition(boolean isPutExecuted) {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
+        Command.Builder acquisition = executeAll(createPutWithKeptSession("key"));
+        acquisition
+                .getTxnBuilder()
+                .addComparesBuilder()
+                .setKey(toBytes("key"))
+                .setModRevision(isPutExecuted ? revision : 0);
+
+        group.execute(acquisition);
+
+        assertReleasesAreFenced(group, "key", sessionId, revision);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void acquisitionOutlastsAChangeOfTheSession(boolean isPutExecuted, boolean keepsValue) {
+        TestGroup group = TestGroup.createActive();
+        long firstId = group.openSession(60_000);
+        long secondId = group.openSession(60_000);
+        long revision = group.execute(putEphemeral("key", "", firstId)).getRevision();
+        group.execute(isPutExecuted ? executeAll(putEphemeral("key", "", firstId)) : createPutIfAbsent("key", firstId));
+        Command.Builder change = putEphemeral("key", "", secondId);
+        change.getPutBuilder().setKeepValue(keepsValue);
+
+        group.execute(change);
+
+        assertReleasesAreFenced(group, "key", secondId, revision);
+    }
+
+    @Test
+    void unexecutedPutsFenceTheirKeysButNoOtherKeyOfTheSession() throws IOException {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        List<String> locks = List.of("owner", "leader");
+        List<String> jobs =
+                IntStream.range(0, 20).mapToObj(index -> "job" + index).toList();
+        locks.forEach(key -> group.execute(putEphemeral(key, "", sessionId)));
+        jobs.forEach(key -> group.execute(putEphemeral(key, "", sessionId)));
+        long revision = group.getRevision();
+
+        locks.forEach(key -> group.execute(createPutIfAbsent(key, sessionId)));
+        group.restoreBackup();
+        group.swapPrimary();
+
+        locks.forEach(key -> assertReleasesAreFenced(group, key, sessionId, revision));
+        jobs.forEach(key -> group.execute(delete(key, "").setMaxAcquisitionRevision(revision)));
+        assertThat(countKeys(group)).isEqualTo(locks.size());
+    }
+
+    @Test
+    @ExpectedFailure("unexecuted etcd puts of several keys of one lease delay the deletions of all these keys")
+    void unexecutedPutDoesNotFenceAKeyOfAnEarlierOne() {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        List.of("first", "second", "first", "second").forEach(key -> group.execute(createPutIfAbsent(key, sessionId)));
+
+        group.call(write(delete("first", "")
+                .setMaxAcquisitionRevision(group.getRevision())
+                .setMaxConfirmationNumber(1)));
+
+        assertThat(countKeys(group)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @ExpectedFailure("a late etcd range deletion deletes a lock that was acquired since")
+    void lateRangeDeletionKeepsALaterAcquisition(boolean usesTransaction) {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        Command.Builder deletion = usesTransaction ? executeAll(delete("lock/", "lock0")) : delete("lock/", "lock0");
+        deletion.setMaxAcquisitionRevision(group.getRevision());
+        acquireLock(group, "lock/" + Long.toHexString(sessionId), sessionId);
+
+        group.call(write(deletion));
+
+        assertThat(countKeys(group)).isOne();
+    }
+
     @Test
     void delayRefusesOnlyConflictingAcquisitionsForAtMostTwoSeconds() {
         TestGroup group = TestGroup.createActive();
@@ -144,6 +229,7 @@ class ReacquisitionTest {
         List<Command.Builder> conflicts = List.of(
                 putEphemeral("second", "", holderId),
                 executeAll(putEphemeral("key", "", holderId)),
+                executeAll(createPutWithKeptSession("key")),
                 putEphemeral("key", "", otherId));
         for (Command.Builder conflict : conflicts) {
             assertThat(group.call(write(conflict)).getFailure()).isEqualTo(AcquisitionDelays.REFUSAL);
@@ -171,6 +257,26 @@ class ReacquisitionTest {
         group.call(write(revocation));
 
         assertThat(countKeys(group)).isOne();
+    }
+
+    private static void assertReleasesAreFenced(TestGroup group, String key, long sessionId, long maxRevision) {
+        for (Command.Builder release :
+                List.of(revokeSession(sessionId), delete(key, ""), executeAll(delete(key, "")))) {
+            assertThat(group.getFailureCode(release.setMaxAcquisitionRevision(maxRevision)))
+                    .isEqualTo(FailureCode.FENCED);
+        }
+    }
+
+    private static Command.Builder createPutWithKeptSession(String key) {
+        Command.Builder command = Command.newBuilder();
+        command.getPutBuilder().setKey(toBytes(key)).setKeepSession(true);
+        return command;
+    }
+
+    private static Command.Builder createPutIfAbsent(String key, long sessionId) {
+        Command.Builder command = executeAll(putEphemeral(key, "", sessionId));
+        command.getTxnBuilder().addComparesBuilder().setKey(toBytes(key)).setCreateRevision(0);
+        return command;
     }
 
     private static long countKeys(TestGroup group) {
