@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A session that is a member of the set "s", of 4 shards, and campaigns in elections with similar names. */
 class ElectionNameTest extends ScriptedTest implements ShardListener {
@@ -113,6 +115,23 @@ class ElectionNameTest extends ScriptedTest implements ShardListener {
         assertThat(campaign).isCompletedExceptionally();
         assertThat(b.takeWrites()).isEmpty();
         assertThat(getValue(joined).isOwner(2)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, false", "11, true", "12, true"})
+    void shardGrantDuringAResignationIsDeliveredOnlyIfItIsNotOlder(long token, boolean isDelivered) {
+        CompletableFuture<Leadership> campaign = session.campaignAsync("s/2", "worker");
+        refuseAfterUnknownOutcome(CAMPAIGN);
+        loop.advanceMillis(100);
+        Exchange resignation = b.takeCommand(RESIGN);
+        Response.Builder update = createGrant("s/2", token, false);
+        update.getWatchGrantsBuilder().getGrantsBuilder(0).setKind(Grant.Kind.SHARD);
+        b.take(WATCH_GRANTS).respond(update);
+        assertThat(calls).isEmpty();
+        resignation.respondWithRevision(11);
+
+        assertThat(campaign).isCompletedExceptionally();
+        assertThat(getValue(joined).isOwner(2)).isEqualTo(isDelivered);
     }
 
     @Test

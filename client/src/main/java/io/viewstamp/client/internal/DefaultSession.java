@@ -25,11 +25,13 @@ import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.SessionRef;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -68,6 +70,12 @@ final class DefaultSession implements Session {
      * is newer than the candidacy's resignation, or the campaign is refused.
      */
     private final Map<String, Grant> ambiguousGrants = new HashMap<>(0);
+
+    /**
+     * The elections with an unacknowledged resignation. It has no token, so it may end the grant of a shard with that
+     * name, which therefore waits in {@link #ambiguousGrants} too.
+     */
+    private final Set<String> resigningElections = new HashSet<>(0);
 
     private final Signal ended = new Signal();
     private final VoidFuture endedFuture;
@@ -361,6 +369,7 @@ final class DefaultSession implements Session {
             released.fire(null);
             return;
         }
+        resigningElections.add(election);
         ResignRequest.Builder request =
                 ResignRequest.newBuilder().setElection(election).setSession(reference);
         releaseGrantsUnlessClosing(
@@ -368,6 +377,7 @@ final class DefaultSession implements Session {
     }
 
     private void onResigned(String election, long revision) {
+        resigningElections.remove(election);
         resignedRevision = Math.max(resignedRevision, revision);
         NamedShard shard = findShard(election);
         if (shard != null) {
@@ -462,6 +472,8 @@ final class DefaultSession implements Session {
                 ambiguousGrants.put(election, grant);
             }
             candidacy.onGrant(grant.getToken());
+        } else if (grant.getKind() == Grant.Kind.SHARD && resigningElections.contains(election)) {
+            ambiguousGrants.put(election, grant);
         } else if (grant.getKind() != Grant.Kind.ELECTION) {
             dispatchShardGrant(grant);
         }
