@@ -172,6 +172,26 @@ class ShardCallbackTest extends ScriptedTest {
         assertThat(calls).containsExactly("acquired 0", "released 0 DEADLINE_PASSED");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void grantIsResignedIfTheExecutorDiscardsOnAcquired(boolean parallel) {
+        Session session = cluster.openSession(worker.getNamespace("default"), 60_000);
+        CompletableFuture<ShardMembership> joined =
+                session.joinShardSetAsync("s", 4, "w", PARALLEL.withParallelCallbacks(parallel), listener);
+        Exchange grants = a.take(Request.BodyCase.WATCH_GRANTS);
+        a.takeCommand(JOIN_SHARD_SET).respondWithRevision(9);
+        grants.respond(createGrant("s/1", 9, false));
+        executor.deferNextTask();
+        grants.respond(createGrant("s/0", 10, false));
+        loop.advanceMillis(29_999);
+        assertThat(getValue(joined).isOwner(0)).isTrue();
+        loop.advanceMillis(1001);
+        assertThat(takeResignations()).containsExactly("s/0");
+
+        grants.respond(createGrant("s/0", 20, false));
+        assertThat(calls).containsExactly("acquired 1", "acquired 0");
+    }
+
     @Test
     void queuedHandoffBecomesALossAtTheDeadline() {
         Member member = joinSet("w", PARALLEL, listener, 10, 0);

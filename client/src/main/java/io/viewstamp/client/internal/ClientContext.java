@@ -22,6 +22,7 @@ final class ClientContext {
     private final ClientCore core;
     private final Executor futureExecutor;
     private final Executor listenerExecutor;
+    private final boolean hasCallbackExecutor;
 
     /** For the shard callbacks that the application's executor does not start. Null if it has none, or in a simulation. */
     private final @Nullable Executor fallbackExecutor;
@@ -37,6 +38,7 @@ final class ClientContext {
 
     ClientContext(ClientCore core, @Nullable Executor callbackExecutor, boolean isSimulated) {
         this.core = core;
+        this.hasCallbackExecutor = callbackExecutor != null;
         this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : addFallback(callbackExecutor);
         this.futureExecutor = callbackExecutor == null ? DefaultPools.FUTURES : listenerExecutor;
         this.fallbackExecutor = callbackExecutor == null || isSimulated ? null : DefaultPools.LISTENERS;
@@ -99,6 +101,10 @@ final class ClientContext {
     /** Creates a future that outlives the operation being started. */
     VoidFuture createEventFuture() {
         return new VoidFuture(listenerExecutor);
+    }
+
+    boolean hasCallbackExecutor() {
+        return hasCallbackExecutor;
     }
 
     SerialExecutor createSerialExecutor() {

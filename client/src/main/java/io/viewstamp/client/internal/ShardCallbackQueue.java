@@ -47,6 +47,8 @@ final class ShardCallbackQueue {
     private final Set<Task> bypassedTasks = new LinkedHashSet<>();
 
     private @Nullable Task currentSerialTask;
+    private int runningTaskCount;
+    private long lastFinishNanos;
 
     ShardCallbackQueue(Executor executor, @Nullable Executor fallbackExecutor, LongSupplier clock) {
         this.clock = clock;
@@ -72,6 +74,21 @@ final class ShardCallbackQueue {
 
     synchronized boolean hasBypassedTask() {
         return !bypassedTasks.isEmpty();
+    }
+
+    synchronized boolean isIdleSince(long sinceNanos) {
+        return runningTaskCount == 0 && lastFinishNanos <= sinceNanos;
+    }
+
+    /** A serial task that {@link #executor} has discarded would block all later ones. */
+    void resubmitSerialTask() {
+        Task task;
+        synchronized (this) {
+            task = currentSerialTask;
+        }
+        if (task != null) {
+            executeTasks(List.of(task), false);
+        }
     }
 
     /** Starts the tasks that wait for the current serial task, or for a thread of the application's executor. */
@@ -126,6 +143,7 @@ final class ShardCallbackQueue {
     private synchronized boolean tryStartTask(Task task) {
         boolean isFirstStart = dispatchedTasks.remove(task);
         if (isFirstStart) {
+            runningTaskCount++;
             task.startNanos = clock.getAsLong();
         }
         return isFirstStart;
@@ -133,6 +151,8 @@ final class ShardCallbackQueue {
 
     /** Returns the tasks that may start now. */
     private synchronized List<Task> finishTask(Task task) {
+        runningTaskCount--;
+        lastFinishNanos = clock.getAsLong();
         bypassedTasks.remove(task);
         if (task.equals(currentSerialTask)) {
             currentSerialTask = null;

@@ -40,6 +40,9 @@ final class ShardHolder implements DefaultLeadership.Holder {
     /** Exceeds the default timeout of a call, for which a callback's last write blocks in an outage. */
     private static final long MIN_BYPASS_MARGIN_NANOS = 15 * Durations.SECOND_NANOS;
 
+    /** A short release timeout must not make a busy executor lose grants. */
+    private static final long MIN_START_TIMEOUT_NANOS = 30 * Durations.SECOND_NANOS;
+
     /** Also the most that one pause of the process adds to {@link #blockedNanos}. */
     private static final long CHECK_INTERVAL_NANOS = Durations.SECOND_NANOS;
 
@@ -51,6 +54,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
     private final SerialExecutor executor;
     private final DefaultLeadership ownership;
     private final Alarm releaseAlarm;
+    private final Alarm startAlarm;
     private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.AWAITING_PREDECESSORS);
 
     /** Fires when the last callback has returned or the release timeout has elapsed. */
@@ -89,6 +93,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
                 executor,
                 this);
         this.releaseAlarm = new Alarm(context.getRuntime(), this::checkReleaseTimeout);
+        this.startAlarm = new Alarm(context.getRuntime(), this::checkStartTimeout);
     }
 
     /** True while a callback of an {@code awaited} membership starts a blocking call, which would wait for itself. */
@@ -156,6 +161,9 @@ final class ShardHolder implements DefaultLeadership.Holder {
                         failAcquisition();
                     } else if (phase.compareAndSet(Phase.AWAITING_PREDECESSORS, Phase.QUEUED)) {
                         executor.execute(this::runOnAcquired);
+                        if (context.hasCallbackExecutor() && phase.get() == Phase.QUEUED) {
+                            startAlarm.wakeAt(context.getNowNanos() + getStartTimeoutNanos());
+                        }
                     }
                 });
     }
@@ -194,6 +202,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
     public void onWorkStopped() {
         if (!finished.hasFired()) {
             releaseAlarm.cancel();
+            startAlarm.cancel();
             context.getShardRegistry().removeHolder(this);
             if (fault == SHARD_RESIGN_REASON_RELEASE_TIMED_OUT && isSerial) {
                 listenerState.overdueSerialCount--;
@@ -255,6 +264,26 @@ final class ShardHolder implements DefaultLeadership.Holder {
             phase.compareAndSet(Phase.QUEUED, Phase.CANCELLED);
             membership.declineShard(this);
         }
+    }
+
+    /** Declines the queued grants if the application's executor runs no callback of the listener, as after discarding one. */
+    private void checkStartTimeout() {
+        if (phase.get() != Phase.QUEUED) {
+            return;
+        }
+        long nowNanos = context.getNowNanos();
+        if (!listenerState.callbacks.isIdleSince(nowNanos - getStartTimeoutNanos())) {
+            startAlarm.wakeAt(nowNanos + getStartTimeoutNanos());
+            return;
+        }
+        LoggerFactory.getLogger(ShardHolder.class)
+                .error("declining {}, because callbackExecutor has not started its onAcquired", ownership);
+        failQueuedAcquisitions();
+        listenerState.callbacks.resubmitSerialTask();
+    }
+
+    private long getStartTimeoutNanos() {
+        return Math.max(MIN_START_TIMEOUT_NANOS, getReleaseTimeoutNanos());
     }
 
     /**
