@@ -40,6 +40,9 @@ final class ManagedShardSet extends ShardSet {
 
     int heldShardCount;
 
+    /** Keeps a resized set without worker records, which an eviction or a lack of budget removes early. */
+    LoggedTimers.@Nullable Timer retentionTimer;
+
     /** By session id. */
     private final TreeMap<Long, ShardMember> members = new TreeMap<>();
 
@@ -112,7 +115,25 @@ final class ManagedShardSet extends ShardSet {
 
     @Override
     boolean isUnused() {
-        return isIdle() && workers.getWorkers().isEmpty();
+        return isIdle() && workers.getWorkers().isEmpty() && (retentionTimer == null || formerShardCounts.isEmpty());
+    }
+
+    /** Follows the end of a member or a reservation. */
+    void restartRetentionTimer() {
+        if (table.hasLevelThree && members.isEmpty()) {
+            cancelRetentionTimer();
+            retentionTimer = table.timers.start(WorkerTable.RETENTION_MILLIS, this::endRetention);
+        }
+    }
+
+    void endRetention() {
+        retentionTimer = null;
+        markDirty();
+    }
+
+    private void cancelRetentionTimer() {
+        table.timers.cancel(retentionTimer);
+        retentionTimer = null;
     }
 
     Collection<ShardMember> getMembers() {
@@ -175,6 +196,7 @@ final class ManagedShardSet extends ShardSet {
         workers.attachMember(worker, addMember(session, settings));
         workers.mergeDuplicates(worker);
         isAbandoned = false;
+        cancelRetentionTimer();
     }
 
     private void recordStartTime(Worker worker, JoinShardSetRequest request) {
@@ -285,6 +307,7 @@ final class ManagedShardSet extends ShardSet {
         startLeaving(member);
         members.remove(session.id);
         unregisterMember(session, member.settings.getValue());
+        restartRetentionTimer();
     }
 
     @Override
@@ -337,6 +360,7 @@ final class ManagedShardSet extends ShardSet {
         List.copyOf(workers.getWorkers()).forEach(workers::removeWorker);
         assignment.shards.forEach(handoffs::clearPhase);
         joins.endBatch();
+        cancelRetentionTimer();
         super.drop();
     }
 

@@ -19,6 +19,9 @@ final class ShardSetCodec {
                 .addAllFormerShardCounts(shardSet.formerShardCounts)
                 .setAbandoned(shardSet.isAbandoned)
                 .setJoinBatch(shardSet.joins.encodeState());
+        if (shardSet.retentionTimer != null) {
+            state.setRetentionTimer(LoggedTimers.encodeTimer(shardSet.retentionTimer));
+        }
         shardSet.workers.getWorkers().forEach(worker -> state.addWorkers(encodeWorker(worker)));
         shardSet.getMembers().forEach(member -> state.addMembers(encodeMember(member)));
         shardSet.assignment.shards.forEach(shard -> state.addShards(encodeShard(shard)));
@@ -82,6 +85,8 @@ final class ShardSetCodec {
         shardSet.assignment.resize(managed.getShardCount());
         shardSet.formerShardCounts.addAll(managed.getFormerShardCountsList());
         shardSet.isAbandoned = managed.getAbandoned();
+        shardSet.retentionTimer =
+                shardSet.table.timers.restoreTimer(managed.getRetentionTimer(), shardSet::endRetention);
         managed.getWorkersList().forEach(worker -> restoreWorker(shardSet, worker));
         managed.getMembersList().forEach(member -> restoreMember(shardSet, member, sessions));
         for (Shard shard : shardSet.assignment.shards) {

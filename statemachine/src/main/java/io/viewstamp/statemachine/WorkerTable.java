@@ -264,6 +264,9 @@ final class WorkerTable {
     }
 
     private void enterPhase(Worker worker, WorkerState.Phase phase) {
+        if (worker.phase == WorkerState.Phase.RESERVED) {
+            shardSet.restartRetentionTimer();
+        }
         setPhase(worker, phase);
         long durationMillis = switch (phase) {
             case BACKING_OFF, PROBATION -> BACKOFF_MILLIS.getDelay(worker.failureCount - 1);

@@ -47,6 +47,27 @@ class ShardContinuityTest {
         assertThat(fleet.getInfo().getShardCount()).isEqualTo(21);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resizeOutlastsTheEvictionOfTheLastWorkerForTheRetentionTime(boolean isReserved) throws IOException {
+        fleet.start(1, id -> fleet.createJoin(id).setRejoinTimeoutMillis(60_000));
+        fleet.manage(request -> request.setResize(20));
+        if (isReserved) {
+            endAllMembers(false);
+        } else {
+            List.copyOf(fleet.members).forEach(TestFleet.Member::crash);
+        }
+        fleet.manage(request -> request.setEvict("w0"));
+        fleet.failOverToRestoredReplica();
+
+        fleet.runFor(WorkerTable.RETENTION_MILLIS - 2000);
+        assertThat(fleet.getJoinFailure(fleet.createJoin("w0").setShardCount(2)).getMessage())
+                .contains("shard_count=2 differs from the 20 shards");
+        fleet.runFor(4000);
+        fleet.start(1);
+        assertThat(fleet.getInfo().getShardCount()).isEqualTo(12);
+    }
+
     @Test
     void neitherAJoinNorACampaignReplacesAnAbandonedSet() {
         fleet.start(2);
