@@ -32,6 +32,11 @@ public interface ManagerHost {
     /** Returns how long the disk sync in progress has taken, or 0. */
     long getSyncStallNanos();
 
+    /** Returns the number of completed disk syncs, which may wrap around. */
+    default int getSyncCount() {
+        return 0;
+    }
+
     /** Returns the longest time for which another event loop of this node has not run. */
     long getLoopStallNanos();
 

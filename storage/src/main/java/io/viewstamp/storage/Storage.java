@@ -168,6 +168,11 @@ public final class Storage implements Closeable {
         return log.getSyncAgeNanos();
     }
 
+    /** Returns the number of completed WAL syncs, which may wrap around. */
+    public int getSyncCount() {
+        return log.getSyncCount();
+    }
+
     /** Returns {@link StorageOptions#trustDisk}. */
     public boolean isDiskTrusted() {
         return log.isDiskTrusted();

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class WriteAheadLog implements Closeable {
     private volatile boolean scheduled;
 
     private volatile long syncStartNanos;
+    private final AtomicInteger syncCount = new AtomicInteger();
 
     // WAL executor only.
     private final FrameWriter writer;
@@ -128,6 +130,10 @@ final class WriteAheadLog implements Closeable {
         return scheduled ? Math.max(0, environment.nanoClock().getAsLong() - syncStartNanos) : 0;
     }
 
+    int getSyncCount() {
+        return syncCount.get();
+    }
+
     private void writeBatch() throws IOException {
         long delayNanos = pacer.computeDelayNanos(environment.nanoClock().getAsLong());
         if (delayNanos > 0) {
@@ -192,6 +198,7 @@ final class WriteAheadLog implements Closeable {
         long nowNanos = environment.nanoClock().getAsLong();
         listener.onSynced(nowNanos - syncStartNanos);
         syncStartNanos = nowNanos;
+        syncCount.incrementAndGet();
     }
 
     /** Returns the index of the oldest segment that may stay pinned. */

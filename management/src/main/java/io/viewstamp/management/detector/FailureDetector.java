@@ -219,7 +219,7 @@ public final class FailureDetector {
         }
         peer.stalled = stalled;
         peer.loopStalled = isStall(0, toNanos(heartbeat.getLoopStallMillis()));
-        peer.syncs.addSample(toNanos(heartbeat.getSyncStallMillis()), nowNanos);
+        peer.syncs.addSample(toNanos(heartbeat.getSyncStallMillis()), heartbeat.getSyncCount(), nowNanos);
         boolean syncStalled = isStall(toNanos(heartbeat.getSyncStallMillis()), 0);
         setFailed(peer, stalled, syncStalled ? "its disk is stalled" : "its event loop is stalled");
         if (heartbeat.getCause() == Heartbeat.Cause.PROBE) {
@@ -280,7 +280,7 @@ public final class FailureDetector {
 
     private void updateSlowDiskNodes(long nowNanos) {
         Set<String> nodes = new HashSet<>();
-        ownSyncs.addSample(host.getSyncStallNanos(), nowNanos);
+        ownSyncs.addSample(host.getSyncStallNanos(), host.getSyncCount(), nowNanos);
         if (ownSyncs.isSlow(nowNanos)) {
             nodes.add(ownName);
         }
@@ -406,6 +406,7 @@ public final class FailureDetector {
                 .setIntervalMillis(toMillis(intervalTicks * tickNanos))
                 .setRequestedIntervalMillis(peer.watched ? toMillis(ownRequestTicks * tickNanos) : 0)
                 .setSyncStallMillis(toMillis(host.getSyncStallNanos()))
+                .setSyncCount(host.getSyncCount())
                 .setCapacityReport(host.getCapacityReport())
                 .setCondition(conditions.getOwnCondition())
                 .setLoopStallMillis(toMillis(host.getLoopStallNanos()));

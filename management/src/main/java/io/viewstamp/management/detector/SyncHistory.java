@@ -12,14 +12,18 @@ final class SyncHistory {
     /** A member's disk is idle while the others sync for a view change, so the lifetime must cover several syncs. */
     private static final int LIFETIME_SYNC_COUNT = 8;
 
+    /** A disk that completes this many syncs after its last long one is fast, not idle. */
+    private static final int FAST_SYNC_COUNT = 16;
+
+    private int syncCountAtLastLongSync;
     private long lastSyncNanos;
     private long lastSyncEndNanos;
     private long syncAgeNanos;
     private long longestSyncNanos;
     private long expiryNanos;
 
-    /** {@code ageNanos} is that of the sync in progress, or 0. */
-    void addSample(long ageNanos, long nowNanos) {
+    /** {@code ageNanos} is that of the sync in progress, or 0. {@code syncCount} counts the completed syncs. */
+    void addSample(long ageNanos, int syncCount, long nowNanos) {
         if (ageNanos < syncAgeNanos && syncAgeNanos >= MIN_SLOW_SYNC_NANOS) {
             longestSyncNanos = Math.max(syncAgeNanos, getLongestSyncNanos(nowNanos));
             // One stall, however long, does not extend the lifetime.
@@ -28,6 +32,11 @@ final class SyncHistory {
             expiryNanos = nowNanos + Math.max(LIFETIME_NANOS, repeated ? extendedNanos : 0);
             lastSyncNanos = syncAgeNanos;
             lastSyncEndNanos = nowNanos;
+            syncCountAtLastLongSync = syncCount;
+        } else if (lastSyncNanos > 0
+                && Integer.toUnsignedLong(syncCount - syncCountAtLastLongSync) >= FAST_SYNC_COUNT) {
+            expiryNanos = lastSyncEndNanos + LIFETIME_NANOS;
+            lastSyncNanos = 0;
         }
         syncAgeNanos = ageNanos;
     }

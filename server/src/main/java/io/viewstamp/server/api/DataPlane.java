@@ -35,6 +35,9 @@ public interface DataPlane extends ControlRuntime, ControlNetwork, LocalReports,
     /** Returns how long the WAL sync in progress has taken, or 0 if none is in progress. */
     long getSyncStallNanos();
 
+    /** Returns the number of completed WAL syncs, which may wrap around. */
+    int getSyncCount();
+
     /** Returns the longest time for which any other event loop of this node has not run. */
     long getLoopStallNanos();
 

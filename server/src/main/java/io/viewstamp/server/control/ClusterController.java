@@ -207,6 +207,11 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
+        public int getSyncCount() {
+            return dataPlane.getSyncCount();
+        }
+
+        @Override
         public long getLoopStallNanos() {
             return dataPlane.getLoopStallNanos();
         }

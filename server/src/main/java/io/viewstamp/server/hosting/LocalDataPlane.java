@@ -156,6 +156,11 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public int getSyncCount() {
+        return context.storage().getSyncCount();
+    }
+
+    @Override
     public long getLoopStallNanos() {
         return replicaLoops.stream().mapToLong(ReplicaLoop::getStallNanos).max().orElseThrow();
     }

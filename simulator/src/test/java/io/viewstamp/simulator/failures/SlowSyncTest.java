@@ -86,6 +86,23 @@ class SlowSyncTest extends ScriptedFailureTest {
     }
 
     @Test
+    void primaryWhoseDiskHangsIsReplacedPromptlyAfterEarlierStallsOfAllDisks() {
+        startCluster();
+        for (int stallIndex = 0; stallIndex < 2; stallIndex++) {
+            cluster.getNodeNames().forEach(node -> cluster.getNode(node).stallDisk(20_000));
+            writeFor(25);
+        }
+        writeFor(35);
+        String hungPrimary = client.findPrimary();
+        assertThat(hungPrimary).isNotEmpty();
+
+        cluster.getNode(hungPrimary).stallDisk(600_000);
+        writeFor(8);
+
+        assertThat(client.findPrimary()).isNotEmpty().isNotEqualTo(hungPrimary);
+    }
+
+    @Test
     void primaryWhoseDiskHangsIsReplacedBySlowMembers() {
         startCluster();
         cluster.getNodeNames().forEach(node -> cluster.getNode(node).setSyncMillis(1_500));
