@@ -22,6 +22,7 @@ import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.MoveNamespaceRequest;
+import io.viewstamp.protocol.NamespaceName;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
@@ -584,7 +585,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertThat(cluster.getNowMillis() - startMillis).isLessThan(10_000);
     }
 
-    private void startClusterWithUnavailableEmptiedNamespace() {
+    private void startClusterWithUnavailableEmptiedNamespace(long outageDelayMillis) {
         cluster = ScriptedCluster.startInitialized(5, seed);
         cluster.restartWithLimits(LIMITS, List.of("n3"));
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
@@ -594,7 +595,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
         moveNamespace(ScriptedClient.NAMESPACE, "n3", "n4", "n5");
         client.put("probe", VALUE);
         putAndDeleteValues(emptied);
-        cluster.runForMillis(500);
+        cluster.runForMillis(outageDelayMillis);
         cluster.getNode("n1").kill();
         cluster.getNode("n2").kill();
     }
@@ -602,14 +603,14 @@ class MemoryPressureTest extends ScriptedFailureTest {
     @Test
     @ExpectedFailure("The deleted keys of an unavailable namespace stay in memory, and leave no room for new keys")
     void historyOfAnUnavailableNamespaceRefusesNoNewKeyInAnother() {
-        startClusterWithUnavailableEmptiedNamespace();
+        startClusterWithUnavailableEmptiedNamespace(500);
 
         assertThatCode(() -> putValues("new", 150)).doesNotThrowAnyException();
     }
 
     @Test
     void historyOfAnUnavailableNamespaceDelaysNoOverwriteInAnother() {
-        startClusterWithUnavailableEmptiedNamespace();
+        startClusterWithUnavailableEmptiedNamespace(500);
 
         assertThatThrownBy(() -> putValues("new", 150)).hasCauseInstanceOf(QuotaExceededException.class);
         IntStream.range(0, 100).forEach(_ -> client.put("probe", VALUE));
@@ -618,6 +619,31 @@ class MemoryPressureTest extends ScriptedFailureTest {
         cluster.getNode("n2").start();
         cluster.runForMillis(10_000);
         putValues("new", 150);
+    }
+
+    @Test
+    @ExpectedFailure("A forced recovery just after a large deletion needs memory for a copy of the deleted keys")
+    void historyOfADeletionDoesNotBlockAForcedRecovery() {
+        assertForcedRecoverySucceedsAfterADeletion(500);
+    }
+
+    @Test
+    void forcedRecoverySucceedsAfterTheCompactionOfADeletion() {
+        assertForcedRecoverySucceedsAfterADeletion(40_000);
+    }
+
+    private void assertForcedRecoverySucceedsAfterADeletion(long outageDelayMillis) {
+        startClusterWithUnavailableEmptiedNamespace(outageDelayMillis);
+        cluster.runForMillis(10_000);
+
+        cluster.run(
+                "n3",
+                AdminRequest.newBuilder()
+                        .setForceRecovery(NamespaceName.newBuilder().setNamespace("emptied")));
+
+        ScriptedClient writer = new ScriptedClient(cluster, "writer");
+        assertThat(writer.await(writer.client.getNamespace("emptied").putAsync("new", VALUE)))
+                .isPositive();
     }
 
     private void moveNamespace(String name, String... nodes) {
