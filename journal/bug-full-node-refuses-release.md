@@ -12,6 +12,6 @@ of values. It then succeeds unless a branch with such a read runs, and otherwise
 
 **Rejected.** Admitting every result: clients with large values could then exhaust the heap.
 
-**Cost.** Small results can exceed the reserve, within the client table's own limit, until their clients write again or have been idle for 30 s.
+**Cost.** Small results can exceed the reserve, within the client table's own limit, until their clients write again or have been idle for 30 s. That [exhausted the heap, and was bounded later](bug-small-results-exhaust-heap.md).
 
 **Tests.** `WriteAdmissionTest.smallResultsNeedNoReserve` and `largeReadIsRefusedOnlyIfItsBranchRuns`, which fail without the fix.

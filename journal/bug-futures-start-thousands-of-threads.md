@@ -14,4 +14,4 @@
 Callbacks that block for less than 100 ms add no thread. On three cores, a task waited 2.7 s behind 1,000 parked callbacks, 20 s behind 200 that blocked in I/O, and 12.6 s
 behind 2,000 that slept for 50 ms. Faster growth was not built: a thread's state does not distinguish I/O from computation, or a short wait from lock contention.
 
-[CPU time now identifies the callbacks that block in I/O](bug-futures-wait-behind-io.md).
+An attempt to identify the callbacks that block in I/O by their CPU time [was reverted](bug-futures-wait-behind-io.md).

@@ -5,4 +5,4 @@
 
 **Cause,** by reading. The [guard against late releases](bug-etcd-late-unlock.md) repeats each such key in a comparison, and the limit applies to the enlarged request.
 
-**Open;** no fix was attempted. `EtcdProtocolTest.transactionBelowTheRequestLimitMayDeleteNumberedKeys` is expected to fail.
+**[Fixed later](bug-release-guard-exceeds-request-limit.md).** `EtcdProtocolTest.transactionBelowTheRequestLimitMayDeleteNumberedKeys` now passes.

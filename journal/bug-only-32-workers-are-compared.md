@@ -12,8 +12,8 @@ Sorting the rankings by the load in other sets was not built: each move would ha
 **Second attempt, reverted** because it [stalled scale-ins](bug-scale-in-stalls-namespace.md). From feature level 3, the assignments of one log entry put the tied workers into a heap once, and list them again only when it is empty. The heap ends with the entry,
 so snapshots are unchanged. Two look-ups keep the limit: that of a donor for a worker on probation, and that among workers which a move has ranked ahead of the listed ones.
 
-**Cost.** With 5,000 workers in two sets, on a busy machine, 4,096 assignments took 9-20 ms, and 10-49 ms with the limit. A single assignment among 900 ties took 22-75 µs instead of 3-17.
+**Cost of that attempt.** With 5,000 workers in two sets, on a busy machine, 4,096 assignments took 9-20 ms, and 10-49 ms with the limit. A single assignment among 900 ties took 22-75 µs instead of 3-17.
 A first version made a rolling deploy of 9,000 workers in `ShardDeployTest` take 9-12 s instead of 1 s, so no list is built if the preferred receiver has no shard in another set.
-Workers that share several sets still cost one scan per entry that moves a shard.
+Workers that share several sets still cost one scan per entry that moved a shard.
 
 **Still open.** In `ShardDeployTest`, `leastLoadedOfOneHundredWorkersGetsTheShardOfAnotherSet` and `leastLoadedOfOneHundredWorkersGetsTheShardAfterSeparateJoins` are expected failures.
