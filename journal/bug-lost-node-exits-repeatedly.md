@@ -10,4 +10,8 @@
 
 **Test.** `SimulationTest`, and the phase `RETURN_AFTER_DECLARED_LOSS`: 900 seeds from 49,000,000 pass, the ten among them.
 
+**Another trigger,** found by the simulator with seed 660125685 at 4a5165c5. The superseded replica retired before the exit, which erased the record of its lost
+state, so the next run exited again. A retired replica now ends its process only under `--trust-disk`.
+`LossDeclarationTest.excludedMemberThatRetiresAtItsReturnDoesNotEndItsProcess` failed before.
+
 **Cost.** Two supervised processes with one node name displace each other for a minute between exits.

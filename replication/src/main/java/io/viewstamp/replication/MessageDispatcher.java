@@ -49,7 +49,8 @@ final class MessageDispatcher {
 
     /** Returns true, once, after this replica has learned as a voting member of a later incarnation of itself. */
     boolean pollSuperseded() {
-        boolean result = superseded;
+        // A retired replica competes with no process, and leaves no lost state that would prevent a second exit.
+        boolean result = superseded && (metadata.mode != Mode.RETIRED || context.host.isDiskTrusted());
         superseded = false;
         return result;
     }

@@ -102,6 +102,27 @@ class LossDeclarationTest extends ScriptedGroupTest {
         assertThat(node.replica.getReport().declaredLost()).isEmpty();
     }
 
+    /** A retired replica records no loss of state, so the next run would exit again for another group. */
+    @Test
+    void excludedMemberThatRetiresAtItsReturnDoesNotEndItsProcess() {
+        c.diskTrusted = false;
+        group.dropRule = packet -> packet.to().equals("C") || packet.from().equals("C");
+        List.of(a, b).forEach(node -> node.replica.declareLost(0, "C"));
+        group.run(100);
+        b.reboot();
+        group.run(5_000);
+        long[] incarnations = Metadata.decode(a.durableDisk.metadata()).incarnations;
+        group.reconfigure("A", "B", "D");
+
+        c.replica.onMessage("A", new Envelope(0, 0, incarnations[0], new Message.Superseded(incarnations)));
+        c.replica.onConfigurationAnnounced(a.replica.getConfiguration());
+        group.run(100);
+
+        assertThat(group.countEvents(ProtocolEvent.INCARNATION_SUPERSEDED)).isOne();
+        assertThat(c.getStatus()).isEqualTo(ReplicaStatus.RETIRED);
+        assertThat(c.exited).isFalse();
+    }
+
     @Test
     void declarationOutlastsGroupRecoveriesWithoutTheMember() {
         group.commit("w");

@@ -34,12 +34,12 @@ public final class GuardedProcess {
     private static final String START_SCRIPT = """
             ulimit -S -x "$1" 2>/dev/null || :
             shift
+            kill -STOP "$$" || exit
             for VIEWSTAMP_VARIABLE in "${!VIEWSTAMP_CALLER_@}"; do
               unset "${VIEWSTAMP_VARIABLE#VIEWSTAMP_CALLER_}"
               export "${VIEWSTAMP_VARIABLE#VIEWSTAMP_CALLER_}=${!VIEWSTAMP_VARIABLE}"
               unset "$VIEWSTAMP_VARIABLE"
             done
-            kill -STOP $$
             exec -- "$@"
             """;
 

@@ -2,7 +2,7 @@
 # so each of them remains its descendant, also after the JVM has died.
 #
 # Arguments: the pid of the JVM, and the command.
-trap : HUP INT QUIT ABRT USR1 USR2 PIPE ALRM TERM
+trap : HUP INT QUIT ABRT USR1 USR2 PIPE ALRM TERM XCPU XFSZ VTALRM PROF IO PWR {34..64}
 ((PPID == $1)) || exit
 shift
 for VIEWSTAMP_VARIABLE in "${!VIEWSTAMP_SAVED_@}"; do

@@ -2,8 +2,8 @@
 # A deadline is one line: a value of /proc/uptime in centiseconds, and a semicolon.
 #
 # Arguments: the command's session id, the soft RLIMIT_LOCKS that marks its processes, and the pid of reaper.sh.
-# A service manager sends its stop signal to every process.
-trap '' HUP INT QUIT ABRT USR1 USR2 PIPE ALRM TERM TSTP
+# A service manager sends its stop signal to every process, and may use any signal. 17 is SIGCHLD.
+trap '' {1..16} {18..64}
 session_id=$1 marker=$2 reaper_pid=$3
 stopped=()
 

@@ -9,6 +9,7 @@ import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.Polling;
 import io.viewstamp.testkit.proxy.FaultProxy;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -203,6 +204,35 @@ class ElectTest {
     }
 
     @Test
+    void uncommonSignalsDoNotEndTheWatchdog() throws Exception {
+        Process elect = cli.startProcess("elect", "signalled", "--", "sh", "-c", PROCESS_TREE);
+        List<Long> pids = readPids(elect);
+        long watchdogPid = findWatchdogPid(elect);
+        Polling.waitUntil("the watchdog's trap", Duration.ofSeconds(20), () -> isTerminationIgnored(watchdogPid));
+
+        // A paused JVM cannot replace the watchdog.
+        Signal.STOP.sendToProcess(elect.pid());
+        String script = "for name in PWR RTMIN+3 RTMAX XCPU VTALRM PROF IO SYS SEGV; do kill -s $name $0; done";
+        new ProcessBuilder("bash", "-c", script, Long.toString(watchdogPid))
+                .start()
+                .waitFor();
+        Signal.KILL.sendToProcess(elect.pid());
+
+        assertEndedBeforeSuccessor("signalled", pids);
+    }
+
+    private static boolean isTerminationIgnored(long pid) {
+        String prefix = "SigIgn:\t";
+        try (Stream<String> lines = Files.lines(Path.of("/proc/" + pid + "/status"))) {
+            // Bit 14 stands for signal 15, SIGTERM.
+            return lines.filter(line -> line.startsWith(prefix))
+                    .anyMatch(line -> (Long.parseUnsignedLong(line.substring(prefix.length()), 16) & (1 << 14)) != 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
     void killedWatchdogIsReplaced() throws Exception {
         Process elect = cli.startProcess("elect", "replaced", "--", "sh", "-c", PROCESS_TREE);
         List<Long> pids = readPids(elect);
@@ -222,6 +252,18 @@ class ElectTest {
         Signal.KILL.sendToProcess(elect.pid());
 
         assertEndedBeforeSuccessor("settings", pids);
+    }
+
+    /** With all ten digits, a split pid has only empty fields, so a failure signals no other process. */
+    @Test
+    void fieldSeparatorsOfTheCallerDoNotDisableTheWatchdog() throws Exception {
+        Process elect = cli.startThroughLauncher(
+                Map.of("TREE", PROCESS_TREE, "IFS", "0123456789"), "elect separators --ttl 5s -- sh -c \"$TREE\"");
+        List<Long> pids = readPids(elect);
+
+        Signal.KILL.sendToProcess(elect.pid());
+
+        assertEndedBeforeSuccessor("separators", pids);
     }
 
     @Test
