@@ -78,7 +78,10 @@ class ShadedClientTest {
             client.getAdmin().initCluster();
 
             assertThat(client.getNamespace("default").put("key", "value")).isPositive();
-            assertThat(client.getNamespace("default").getAsync("key").get()).isPresent();
+            // The caller submits the completion itself if the response arrives before getAsync returns.
+            for (int index = 0; index < 20; index++) {
+                assertThat(client.getNamespace("default").getAsync("key").get()).isPresent();
+            }
             assertThat(usesEpoll).isCompletedWithValue(true);
             assertThat(Class.forName("io.viewstamp.shaded.io.netty.handler.ssl.OpenSsl")
                             .getMethod("versionString")
