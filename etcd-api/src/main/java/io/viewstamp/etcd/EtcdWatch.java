@@ -283,7 +283,7 @@ final class EtcdWatch {
     /** Watches that assemble large revisions at the same time can keep each other from completing any. */
     private void enqueueRetry() {
         CompletableFuture<Boolean> retry = new CompletableFuture<>();
-        var _ = stream.call.getBudget().enqueueRetry(retry).thenRun(() -> {
+        var _ = stream.enqueueRetry(retry).thenRun(() -> {
             var _ = stream.keyspace.schedule(() -> startRetry(retry), Duration.ZERO);
         });
     }

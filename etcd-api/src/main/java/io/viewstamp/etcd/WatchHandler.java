@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     private final Map<Long, EtcdWatch> watches = new LinkedHashMap<>();
     private long nextWatchId;
     private @Nullable ScheduledFuture<?> tickTimer;
+    private CompletableFuture<Boolean> lastRetry = CompletableFuture.completedFuture(true);
 
     /** The revision of the pending progress response, or {@link Long#MAX_VALUE}. */
     private long barrierRevision = Long.MAX_VALUE;
@@ -123,6 +125,16 @@ final class WatchHandler extends CallHandler<Etcd.WatchRequest, Etcd.WatchRespon
     void onEventsRefused() {
         watchesWithHeldEvents.forEach(EtcdWatch::dropHeldEvents);
         watchesWithHeldEvents.clear();
+    }
+
+    /**
+     * Calls {@link BufferBudget#enqueueRetry} after this stream's previous retry has completed. So the node's queue has at most
+     * one entry per stream, and serves the streams round-robin.
+     */
+    CompletableFuture<Boolean> enqueueRetry(CompletableFuture<Boolean> retry) {
+        CompletableFuture<Boolean> previousRetry = lastRetry;
+        lastRetry = retry;
+        return previousRetry.thenCompose(_ -> call.getBudget().enqueueRetry(retry));
     }
 
     private void finishRequest() {

@@ -37,6 +37,9 @@ class EtcdWatchTest {
 
     private final TreeMap<Long, List<Runnable>> tasksByMillis = new TreeMap<>();
     private final List<Etcd.WatchResponse> responses = new ArrayList<>();
+    private final ResourceBudget budget = new ResourceBudget("buffer_bytes", "n1", 2_500_000);
+    private final BufferBudget bufferBudget = new BufferBudget(budget);
+    private final List<EtcdCall<Etcd.WatchResponse>> calls = new ArrayList<>();
     private long nowMillis;
     private int openingCount;
     private int silentOpeningNumber;
@@ -62,8 +65,30 @@ class EtcdWatchTest {
                 .containsOnly(false);
     }
 
+    @Test
+    void retryDoesNotWaitForAllWatchesOfAnotherStream() {
+        long watchId = WATCH_COUNT;
+        Runnable openRefusedWatch = () -> {
+            openStream(20)
+                    .onRequest(Etcd.WatchRequest.newBuilder()
+                            .setCreate(Etcd.WatchCreateRequest.newBuilder().setWatchId(watchId))
+                            .build());
+            budget.acquire(budget.getLimit());
+            scheduleTask(() -> budget.release(budget.getLimit()), 100);
+        };
+        scheduleTask(openRefusedWatch, 5000);
+
+        runWatches(20);
+
+        // A retry takes 1 s, so about 5 have completed when the second stream opens.
+        List<Long> watchIds =
+                responses.stream().map(Etcd.WatchResponse::getWatchId).toList();
+        assertThat(watchIds).hasSize(WATCH_COUNT + 1).doesNotHaveDuplicates();
+        assertThat(watchIds.indexOf(watchId)).isBetween(0, 20);
+    }
+
     @SuppressWarnings("unchecked") // The second parameter of RawNamespace.watch.
-    private void runWatches(int fragmentCount) {
+    private WatchHandler openStream(int fragmentCount) {
         EventLoop loop = createStub(EventLoop.class, (_, method, arguments) -> {
             if (method.getName().equals("schedule")) {
                 scheduleTask((Runnable) arguments[0], ((TimeUnit) arguments[2]).toMillis((long) arguments[1]));
@@ -80,12 +105,17 @@ class EtcdWatchTest {
                 createStub(Namespace.class, (_, _, _) -> raw),
                 ClusterStatus.getDefaultInstance(),
                 "n1");
-        LoopConnections connections = new LoopConnections(
-                loop, null, new BufferBudget(new ResourceBudget("buffer_bytes", "n1", 2_500_000)), 1);
+        LoopConnections connections = new LoopConnections(loop, null, bufferBudget, 1);
         EtcdCall<Etcd.WatchResponse> call =
                 new EtcdCall<>(new RecordingCall(), new Metadata(), connections, BufferBudget.Priority.LONG_CALL);
         WatchHandler handler = new WatchHandler(call, keyspace);
         handler.onStart();
+        calls.add(call);
+        return handler;
+    }
+
+    private void runWatches(int fragmentCount) {
+        WatchHandler handler = openStream(fragmentCount);
         for (int index = 0; index < WATCH_COUNT; index++) {
             handler.onRequest(Etcd.WatchRequest.newBuilder()
                     .setCreate(Etcd.WatchCreateRequest.getDefaultInstance())
@@ -94,7 +124,7 @@ class EtcdWatchTest {
         while (nowMillis < 900_000) {
             nowMillis = tasksByMillis.firstKey();
             tasksByMillis.remove(nowMillis).forEach(Runnable::run);
-            call.releaseSentResponses();
+            calls.forEach(EtcdCall::releaseSentResponses);
         }
     }
 
@@ -158,6 +188,7 @@ class EtcdWatchTest {
             if (!response.getCreated()) {
                 // The chunks of all watches would take 160 MB.
                 responses.add(Etcd.WatchResponse.newBuilder()
+                        .setWatchId(response.getWatchId())
                         .setCanceled(response.getCanceled())
                         .build());
             }
