@@ -148,6 +148,9 @@ class ClusterControllerTest {
                     if (method.getName().equals("getFeatureLevel")) {
                         return FeatureLevel.CURRENT;
                     }
+                    if (method.getName().equals("getSyncCount")) {
+                        return 0;
+                    }
                     if (method.getReturnType() == RandomGenerator.class) {
                         return random;
                     }
