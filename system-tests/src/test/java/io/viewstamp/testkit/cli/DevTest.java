@@ -48,6 +48,7 @@ class DevTest {
                 Process second = cli.startProcess(
                         "dev",
                         "--base-port=" + basePort,
+                        "--etcd-base-port=" + ports.allocatePorts(nodeCount),
                         "--http-base-port=" + ports.allocatePorts(nodeCount),
                         "--data-directory=" + directory);
                 assertThat(CommandRunner.readLine(second)).contains("is ready");
