@@ -81,7 +81,7 @@ final class QueueCalls {
         if (leader.getKey().isEmpty()) {
             throw EtcdErrors.LEADER_KEY_MISSING.asRuntimeException();
         }
-        return keyspace.execute(Command.newBuilder()
+        return keyspace.executeAfterGrantDelay(Command.newBuilder()
                         .setTxn(TxnRequest.newBuilder()
                                 .addCompares(Compare.newBuilder()
                                         .setKey(leader.getKey())

@@ -8,19 +8,25 @@ import io.netty.channel.EventLoop;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.RawNamespace;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.TxnResponse;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -77,6 +83,43 @@ class KeyspaceTest {
 
         assertThat(List.of(largeIndex, smallIndex, leaseIndex, deletionIndex, readingDeletionIndex))
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void proclaimIsRepeatedDuringAnAcquisitionDelay() {
+        ViewstampException refusal = ViewstampException.from(Failure.newBuilder()
+                .setCode(FailureCode.FAILED_PRECONDITION)
+                .setRetryDelayMillis(50)
+                .build());
+        Iterator<CompletableFuture<CommandResult>> results = List.<CompletableFuture<CommandResult>>of(
+                        CompletableFuture.failedFuture(refusal),
+                        CompletableFuture.completedFuture(CommandResult.newBuilder()
+                                .setTxn(TxnResponse.newBuilder()
+                                        .setSucceeded(true)
+                                        .setRevision(9))
+                                .build()))
+                .iterator();
+        RawNamespace delayedNamespace = createStub(RawNamespace.class, (_, _, _) -> results.next());
+        List<Runnable> scheduledTasks = new ArrayList<>();
+        Keyspace delayedKeyspace = new Keyspace(
+                createStub(EventLoop.class, (_, _, arguments) -> {
+                    scheduledTasks.add((Runnable) arguments[0]);
+                    return null;
+                }),
+                createStub(Admin.class, (_, _, _) -> null),
+                createStub(Namespace.class, (_, _, _) -> delayedNamespace),
+                ClusterStatus.getDefaultInstance(),
+                "n1");
+
+        CompletableFuture<Etcd.HeaderResponse> response = QueueCalls.proclaimValue(
+                delayedKeyspace,
+                Etcd.ProclaimRequest.newBuilder()
+                        .setLeader(Etcd.LeaderKey.newBuilder().setKey(KEY))
+                        .build());
+
+        assertThat(response).isNotDone();
+        scheduledTasks.getFirst().run();
+        assertThat(response).isCompletedWithValue(delayedKeyspace.createHeaderResponse(9));
     }
 
     private int findCommonPipeline(Command.Builder... commands) {

@@ -213,6 +213,21 @@ class ReacquisitionTest {
         assertThat(countKeys(group)).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @ExpectedFailure("a late etcd release deletes a key that was detached from its lease since")
+    void lateReleaseKeepsAKeyThatWasDetachedFromItsSession(boolean usesTransaction) {
+        TestGroup group = TestGroup.createActive();
+        group.execute(putEphemeral("key", "", group.openSession(60_000)));
+        Command.Builder release = usesTransaction ? executeAll(delete("key", "")) : delete("key", "");
+        release.setMaxAcquisitionRevision(group.getRevision());
+        group.execute(executeAll(putEphemeral("key", "persistent", 0)));
+
+        group.call(write(release));
+
+        assertThat(countKeys(group)).isOne();
+    }
+
     @Test
     void delayRefusesOnlyConflictingAcquisitionsForAtMostTwoSeconds() {
         TestGroup group = TestGroup.createActive();
