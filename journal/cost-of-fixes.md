@@ -28,6 +28,16 @@ No run had a violation or an expired session, and no call failed in a fault. In 
   0.2.0, so a cost of that size is possible.
 - A node's return probably disturbs clients more: the p99 is higher in five of six pairs.
 
+A third series, of 62ba6008, recorded no failover figures, because its filter dropped them. The host took up to 2.1 cores in the first pair.
+
+| Figure | 0.2.0 | 62ba6008 |
+|---|---|---|
+| Thousand ops/s at p99 10 ms | 75, 321, 474 | 48, 444, 218 |
+| Thousand ops/s saturated | 622, 1,328, 1,379 | 539, 1,054, 901 |
+| View changes in `capacity` | 0, 4, 15 | 5, 13, 5 |
+
+The saturated rate was lower in each pair, by 13%, 21% and 35%.
+
 ## Usable memory
 
 One node received keys with values of 1 KiB until it refused them; one run each.
