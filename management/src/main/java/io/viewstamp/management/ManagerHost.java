@@ -26,6 +26,9 @@ public interface ManagerHost {
     /** Like {@link #sendMessage}, for a seed whose name is unknown. */
     void sendMessageToAddress(String address, byte[] message);
 
+    /** Like {@link #sendMessage}, for a process of {@code node} at a former address. Neither side sees a connected peer. */
+    void sendOneWayMessage(String node, String address, byte[] message);
+
     /** Durably stores or replaces a record for the next {@link Manager#start}. */
     void storeRecord(String key, byte[] value, Runnable onDurable);
 

@@ -150,6 +150,11 @@ final class TestNode implements ManagerHost {
     }
 
     @Override
+    public void sendOneWayMessage(String node, String peerAddress, byte[] message) {
+        sendMessageToAddress(peerAddress, message);
+    }
+
+    @Override
     public void storeRecord(String key, byte[] value, Runnable onDurable) {
         schedule(2_000_000, () -> {
             records.put(key, value);

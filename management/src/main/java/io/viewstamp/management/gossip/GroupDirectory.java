@@ -60,6 +60,12 @@ public final class GroupDirectory {
         return List.copyOf(descriptors.values());
     }
 
+    List<GroupDescriptor> getDeletedGroupsOf(String node) {
+        return deletedDescriptors.values().stream()
+                .filter(group -> group.members().contains(node))
+                .toList();
+    }
+
     /** Returns the groups whose descriptor names this node. */
     public Set<Long> getOwnGroupIds() {
         return ownGroupIds;

@@ -8,6 +8,7 @@ import io.viewstamp.management.wire.Ack;
 import io.viewstamp.management.wire.Entries;
 import io.viewstamp.management.wire.Entry;
 import io.viewstamp.management.wire.Envelope;
+import io.viewstamp.management.wire.FormerAddress;
 import io.viewstamp.management.wire.IndirectAck;
 import io.viewstamp.management.wire.IndirectPing;
 import io.viewstamp.management.wire.MemberEntry;
@@ -45,6 +46,7 @@ public final class Prober {
     private final EntryStore store;
     private final Membership membership;
     private final Intents intents;
+    private final FormerAddresses formerAddresses;
     private final List<String> seeds;
     private final Map<String, Probe> probes = new LinkedHashMap<>();
     private final Set<String> replacedMembers = new HashSet<>();
@@ -57,12 +59,14 @@ public final class Prober {
             EntryStore store,
             Membership membership,
             Intents intents,
+            FormerAddresses formerAddresses,
             List<String> seeds) {
         this.host = host;
         this.messenger = messenger;
         this.store = store;
         this.membership = membership;
         this.intents = intents;
+        this.formerAddresses = formerAddresses;
         this.seeds = seeds;
     }
 
@@ -151,6 +155,7 @@ public final class Prober {
             }
         }
         pingDeadNode();
+        notifyFormerAddress();
         pingSeeds(phase == 0);
         host.schedule(TICK_NANOS, this::runTick);
     }
@@ -194,6 +199,13 @@ public final class Prober {
                 .toList();
         if (!failedNodes.isEmpty() && drawRediscoveryPing(failedNodes.size())) {
             sendPing(failedNodes.get(host.getRandom().nextInt(failedNodes.size())));
+        }
+    }
+
+    private void notifyFormerAddress() {
+        List<FormerAddress> targets = formerAddresses.listAddresses(replacedMembers);
+        if (!targets.isEmpty() && drawRediscoveryPing(targets.size())) {
+            formerAddresses.sendDeletions(targets.get(host.getRandom().nextInt(targets.size())));
         }
     }
 

@@ -15,6 +15,7 @@ import io.viewstamp.management.detector.NodeConditions;
 import io.viewstamp.management.gossip.Disseminator;
 import io.viewstamp.management.gossip.EntryRules;
 import io.viewstamp.management.gossip.EntryStore;
+import io.viewstamp.management.gossip.FormerAddresses;
 import io.viewstamp.management.gossip.GroupDirectory;
 import io.viewstamp.management.gossip.Intents;
 import io.viewstamp.management.gossip.LoadTable.NodeLoad;
@@ -53,6 +54,7 @@ public final class GossipManager implements Manager {
     private final Membership membership;
     private final GroupDirectory directory;
     private final Intents intents;
+    private final FormerAddresses formerAddresses;
     private final Prober prober;
     private final Disseminator disseminator;
     private final FailureDetector detector;
@@ -80,7 +82,8 @@ public final class GossipManager implements Manager {
         membership = new Membership(settings, host, store, this::onMemberChanged);
         directory = new GroupDirectory(settings.name(), store);
         intents = new Intents(host, store);
-        prober = new Prober(host, messenger, store, membership, intents, settings.seeds());
+        formerAddresses = new FormerAddresses(host, messenger, store, membership, directory);
+        prober = new Prober(host, messenger, store, membership, intents, formerAddresses, settings.seeds());
         disseminator = new Disseminator(host, messenger, store, membership);
         supervisor = new ReplicaSupervisor(settings.name(), host, controller, directory);
         conditions = new NodeConditions(settings.name(), host, supervisor::isAnyLoading);
@@ -427,7 +430,13 @@ public final class GossipManager implements Manager {
                 if (!member.getName().equals(settings.name())) {
                     messenger.setAddress(member.getName(), member.getAddress());
                 }
+                MemberEntry previous = membership.findEntry(member.getName());
                 membership.applyEntry(member);
+                if (previous != null
+                        && !member.getName().equals(settings.name())
+                        && !previous.getAddress().equals(member.getAddress())) {
+                    formerAddresses.publishAddress(previous);
+                }
                 if (member.getName().equals(settings.name()) && member.getSuspect() && source != null) {
                     // The ping carries the refutation. After a split, flooding would not reach the source's side.
                     prober.sendPing(source);
@@ -481,6 +490,10 @@ public final class GossipManager implements Manager {
     }
 
     private void onNodeIntentChanged(NodeIntentEntry entry) {
+        if (entry.hasFormerAddress()) {
+            formerAddresses.addAddress(entry.getFormerAddress());
+            return;
+        }
         intents.applyEntry(entry);
         onMemberChanged(entry.getNode());
         // A new machine has taken the name of a node that was removed before this process started.

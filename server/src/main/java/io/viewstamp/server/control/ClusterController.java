@@ -197,6 +197,11 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
+        public void sendOneWayMessage(String node, String address, byte[] message) {
+            rpc.sendOneWayGossip(node, address, message);
+        }
+
+        @Override
         public void storeRecord(String key, byte[] value, Runnable onDurable) {
             dataPlane.storeRecord(key, value, onDurable);
         }

@@ -118,6 +118,11 @@ public final class LocalDataPlane implements DataPlane {
     }
 
     @Override
+    public void sendOneWayControlMessage(String node, String address, byte[] message) {
+        transport.sendOneWayControlMessage(node, address, message);
+    }
+
+    @Override
     public void setReachable(String node, boolean reachable) {
         if (!(reachable ? unreachableNodes.remove(node) : unreachableNodes.add(node))) {
             return;

@@ -195,6 +195,9 @@ final class InboundHandshake implements ChannelListener {
         channel.moveTo(target, () -> {
             channel.send(reply);
             transport.getConnections(target).addInbound(channel, hello);
+            if (peer.getOneWay()) {
+                return;
+            }
             transport.addAddressIfAbsent(peer.getNodeName(), peer.getAdvertisedAddress());
             TransportListener listener = transport.getListener();
             if (control) {

@@ -1,6 +1,7 @@
 package io.viewstamp.server.transport;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello.Purpose;
@@ -22,6 +23,7 @@ final class OutboundHandshake implements ChannelListener {
     private final String node;
     private final String address;
     private final Purpose purpose;
+    private final boolean isOneWay;
     private final Consumer<Outcome> callback;
     private boolean finished;
 
@@ -33,27 +35,44 @@ final class OutboundHandshake implements ChannelListener {
     record Failed(boolean refused) implements Outcome {}
 
     private OutboundHandshake(
-            Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
+            Transport transport,
+            Loop loop,
+            String node,
+            String address,
+            Purpose purpose,
+            boolean isOneWay,
+            Consumer<Outcome> callback) {
         this.transport = transport;
         this.channel = new FramedChannel(loop, transport.getLogThrottle());
         this.node = node;
         this.address = address;
         this.purpose = purpose;
+        this.isOneWay = isOneWay;
         this.callback = callback;
     }
 
     /** @param node empty to accept any node */
     static OutboundHandshake start(
             Transport transport, Loop loop, String node, String address, Purpose purpose, Consumer<Outcome> callback) {
-        OutboundHandshake handshake = new OutboundHandshake(transport, loop, node, address, purpose, callback);
-        handshake.channel.setListener(handshake);
-        if (node.isEmpty()) {
-            transport.getNetwork().connectToAny(loop.getEventLoop(), address, handshake.channel);
-        } else {
-            transport.getNetwork().connect(loop.getEventLoop(), address, handshake.channel);
-        }
-        loop.schedule(TIMEOUT_NANOS, () -> handshake.fail(false, "the handshake timed out"));
+        OutboundHandshake handshake = new OutboundHandshake(transport, loop, node, address, purpose, false, callback);
+        handshake.connect(loop);
         return handshake;
+    }
+
+    /** Connects to a process of {@code node} at a former {@code address}, on the control loop. */
+    static void startOneWay(Transport transport, String node, String address, Consumer<Outcome> callback) {
+        Loop loop = transport.getControlLoop();
+        new OutboundHandshake(transport, loop, node, address, Purpose.CONTROL, true, callback).connect(loop);
+    }
+
+    private void connect(Loop loop) {
+        channel.setListener(this);
+        if (node.isEmpty()) {
+            transport.getNetwork().connectToAny(loop.getEventLoop(), address, channel);
+        } else {
+            transport.getNetwork().connect(loop.getEventLoop(), address, channel);
+        }
+        loop.schedule(TIMEOUT_NANOS, () -> fail(false, "the handshake timed out"));
     }
 
     boolean isFinished() {
@@ -69,7 +88,11 @@ final class OutboundHandshake implements ChannelListener {
 
     @Override
     public void onOpen() {
-        channel.send(transport.createHello(channel.getLoop(), node, purpose));
+        Hello.Builder hello = transport.createHello(channel.getLoop(), node, purpose).toBuilder();
+        if (isOneWay) {
+            hello.getPeerBuilder().setOneWay(true).setExpectedNodeRemoved(true);
+        }
+        channel.send(hello.build());
     }
 
     @Override
@@ -98,7 +121,9 @@ final class OutboundHandshake implements ChannelListener {
             failWithMismatch(String.valueOf(e.getMessage()));
             return;
         }
-        transport.recordFeatureLevel(reply.getNodeName(), reply.getFeatureLevel());
+        if (!isOneWay) {
+            transport.recordFeatureLevel(reply.getNodeName(), reply.getFeatureLevel());
+        }
         finished = true;
         channel.getLoop().runGuarded(() -> callback.accept(new Accepted(channel, reply)));
     }

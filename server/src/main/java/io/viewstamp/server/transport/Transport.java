@@ -165,6 +165,17 @@ public final class Transport {
         });
     }
 
+    /** Control loop. Opens a connection for this one message, and records nothing about its receiver. */
+    public void sendOneWayControlMessage(String node, String address, byte[] message) {
+        byte[] frame = createControlFrame(message);
+        OutboundHandshake.startOneWay(this, node, address, outcome -> {
+            if (outcome instanceof OutboundHandshake.Accepted accepted) {
+                accepted.channel().send(frame, 0, frame.length);
+                accepted.channel().close();
+            }
+        });
+    }
+
     /** Each frame repeats the cluster id, because either node may adopt one after the handshake. */
     private byte[] createControlFrame(byte[] message) {
         return ByteBuffer.allocate(Long.BYTES + message.length)

@@ -11,6 +11,7 @@ import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.ImportRequest;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
@@ -407,16 +408,10 @@ class DisasterRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("No node contacts replaced members whose names have moved to other addresses")
     void replacedMembersWithReusedNamesRefuseClients() {
         ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
         long groupId = cluster.getStatus("n1", "default").getGroupId();
-        cluster.runForMillis(1_000);
-        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
-        cluster.runForMillis(10_000);
-        List.of("n1", "n2").forEach(node -> cluster.addNode(node, node + "-successor", List.of("n3")));
-        cluster.runForMillis(10_000);
-        List.of("_catalog", "default").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
+        long currentGroupId = recoverWithReusedNames(cluster);
         cluster.getNode("n3").kill();
 
         List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
@@ -426,6 +421,44 @@ class DisasterRecoveryTest {
                         .hasFailure())
                 .as("the replaced group refuses")
                 .isTrue();
+        AdminRequest.Builder init = AdminRequest.newBuilder().setTimeoutMillis(5_000);
+        init.getInitBuilder();
+        for (AdminRequest.Builder request :
+                List.of(init, Requests.create("orders").setTimeoutMillis(5_000))) {
+            assertThat(cluster.await(cluster.sendAdmin("n1", request)).hasFailure())
+                    .as("the replaced catalog refuses %s", request)
+                    .isTrue();
+        }
+        assertThat(cluster.offer(currentGroupId, List.of("n1-successor", "n2-successor"), Requests.put("key", "kept"))
+                        .hasFailure())
+                .as("the current group refuses")
+                .isFalse();
+        assertThat(cluster.getStatus("n1-successor").getNodesList())
+                .map(NodeStatus::getAddress)
+                .filteredOn(address -> address.contains("successor"))
+                .hasSize(2);
+    }
+
+    @Test
+    void emptyNodeAtTheFormerAddressOfAReplacedMemberDoesNotJoin() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        var _ = recoverWithReusedNames(cluster);
+
+        cluster.addNode("n1", List.of("n1"));
+        cluster.runForMillis(20_000);
+
+        assertThat(cluster.getStatus("n1").getClusterId()).isZero();
+    }
+
+    /** Replaces n1 and n2 with empty nodes at other addresses, and returns the recovered group of the default namespace. */
+    private static long recoverWithReusedNames(ScriptedCluster cluster) {
+        cluster.runForMillis(1_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        cluster.runForMillis(10_000);
+        List.of("n1", "n2").forEach(node -> cluster.addNode(node, node + "-successor", List.of("n3")));
+        cluster.runForMillis(10_000);
+        cluster.run("n3", Requests.forceRecovery("_catalog"));
+        return cluster.run("n3", Requests.forceRecovery("default")).getRoute().getGroupId();
     }
 
     @Test

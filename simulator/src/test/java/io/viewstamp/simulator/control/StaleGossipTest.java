@@ -10,6 +10,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResolveRequest;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +96,24 @@ class StaleGossipTest {
         cluster.waitUntil(
                 "n7 has joined",
                 () -> cluster.getStatus("n1").getNodes(6).getState().equals("alive"));
+    }
+
+    @Test
+    @ExpectedFailure("A node that has missed a removal makes an empty node with that name and address join")
+    void emptyNodeDoesNotJoinThroughANodeThatHasMissedTheRemoval() {
+        List.of("n7", "n8").forEach(node -> cluster.addNode(node, List.of("n1")));
+        cluster.runForMillis(2_000);
+        List.of("n7", "n8").forEach(node -> cluster.getNode(node).kill());
+        cluster.run("n1", Requests.remove("n7", false));
+        cluster.runForMillis(30_000);
+        List.of("n1", "n2", "n3", "n4", "n5", "n6")
+                .forEach(node -> cluster.getNode(node).kill());
+        cluster.addNode("n7", List.of("n7"));
+
+        cluster.getNode("n8").start();
+        cluster.runForMillis(20_000);
+
+        assertThat(cluster.getStatus("n7").getClusterId()).isZero();
     }
 
     @Test
