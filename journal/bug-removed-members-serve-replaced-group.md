@@ -13,6 +13,4 @@ such restart, and prove nothing, since a ping can be late.
 
 **Tests.** `ForcedRecoveryTest.removedMembersOfAReplacedGroupLearnOfItFromNodesThatTheyDoNotKnow` failed before, and allows 10 s. `removedMembersOfAReplacedGroupRefuseClientsBeforeAnyContact` is expected to fail.
 
-**Cost.** The cluster keeps connecting to those addresses. An empty node of 0.2.0 or earlier with the same name and address joins it.
-Such a node adopts the cluster id of the first frame, so a check of its reply comes too late, and a frame without an id makes it connect back. Omitting the pings would lose writes instead.
-A separate query before the handshake was not tried. `PeerLinkTest.firstHelloToARemovedNodeHasNoClusterId` is expected to fail.
+**Cost.** The cluster keeps connecting to those addresses.

@@ -136,6 +136,10 @@ public final class Transport {
         }
     }
 
+    boolean isRemoved(String node) {
+        return removedNodes.contains(node);
+    }
+
     /** Control loop: {@code node} is reachable, so connections to it skip the rest of their backoff. */
     public void retryConnections(String node) {
         postToAllLoops(connections -> connections.retryNow(node));

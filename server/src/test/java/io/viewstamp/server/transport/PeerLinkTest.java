@@ -1,6 +1,7 @@
 package io.viewstamp.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.Hello;
@@ -12,11 +13,11 @@ import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.WireConnection;
 import io.viewstamp.server.netty.NettyRuntime;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -116,17 +117,55 @@ class PeerLinkTest {
 
     /** An empty node of release 0.2.0 or earlier adopts the cluster id of any hello that expects its name. */
     @Test
-    @ExpectedFailure("An empty node of an earlier release with a removed node's name and address joins the cluster")
-    void firstHelloToARemovedNodeHasNoClusterId() {
-        CompletableFuture<Hello> hello = CompletableFuture.supplyAsync(
-                () -> {
-                    transport.setClusterId(7);
-                    transport.setRemoved("n3", true);
-                    return transport.createHello(transport.getControlLoop(), "n3", Purpose.CONTROL);
-                },
-                transport.getControlLoop());
+    void firstHelloToARemovedNodeHasNoClusterId() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<OutboundHandshake.Outcome> outcome = connectToRemovedNode(socket);
 
-        assertThat(hello.join().getClusterId()).isZero();
+            Hello query = answerHello(socket, 0);
+
+            assertThat(query.getClusterId()).isZero();
+            assertThat(query.hasPeer()).isFalse();
+            assertThat(outcome.join()).isEqualTo(new OutboundHandshake.Failed(false));
+            socket.setSoTimeout(1);
+            assertThatThrownBy(socket::accept).isInstanceOf(SocketTimeoutException.class);
+        }
+    }
+
+    @Test
+    void removedNodeWithAClusterIdReceivesThePeerHello() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<OutboundHandshake.Outcome> outcome = connectToRemovedNode(socket);
+
+            assertThat(answerHello(socket, 7).hasPeer()).isFalse();
+            assertThat(answerHello(socket, 7).hasPeer()).isTrue();
+
+            assertThat(outcome.join()).isInstanceOf(OutboundHandshake.Accepted.class);
+        }
+    }
+
+    private CompletableFuture<OutboundHandshake.Outcome> connectToRemovedNode(ServerSocket socket) throws IOException {
+        socket.setSoTimeout(60_000);
+        CompletableFuture<OutboundHandshake.Outcome> outcome = new CompletableFuture<>();
+        Loop loop = transport.getControlLoop();
+        loop.execute(() -> {
+            transport.setClusterId(7);
+            transport.setRemoved("n3", true);
+            var _ = OutboundHandshake.start(
+                    transport, loop, "n3", "localhost:" + socket.getLocalPort(), Purpose.CONTROL, outcome::complete);
+        });
+        return outcome;
+    }
+
+    private static Hello answerHello(ServerSocket socket, long clusterId) throws IOException {
+        try (WireConnection connection = new WireConnection(socket.accept())) {
+            Hello hello = Hello.parseFrom(connection.readFrame());
+            connection.sendMessage(HelloReply.newBuilder()
+                    .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                    .setClusterId(clusterId)
+                    .setNodeName("n3")
+                    .build());
+            return hello;
+        }
     }
 
     private final class Recorder implements TransportListener {
