@@ -24,7 +24,7 @@ class StaleGossipTest {
         cluster.getNode("n2").kill();
         NamespaceList list = cluster.run("n6", Requests.list()).getNamespaces();
         assertThat(list.getNamespacesList()).map(Route::getNamespace).containsExactly("default");
-        assertThat(list.getIncompleteReason()).isEmpty();
+        assertThat(list.getIncompleteReason()).contains("[n1, n2]");
 
         cluster.addNode("n7", List.of("n6"));
         cluster.getNode("n3").kill();
@@ -32,6 +32,45 @@ class StaleGossipTest {
 
         assertThat(cluster.run("n6", Requests.list()).getNamespaces().getIncompleteReason())
                 .contains("[n1, n2, n3]");
+    }
+
+    @Test
+    void listIsIncompleteWhileTheMajorityOfTheCatalogCanAdmitNodes() {
+        cluster.partition("n3", "n4", "n5", "n6");
+        cluster.addNode("n7", List.of("n1"));
+        cluster.partition("n3", "n4", "n5", "n6");
+        cluster.runForMillis(10_000);
+        cluster.run("n1", Requests.create("orders", "n1", "n2", "n7"));
+
+        NamespaceList list = cluster.run("n6", Requests.list()).getNamespaces();
+
+        assertThat(list.getNamespacesList()).map(Route::getNamespace).containsExactly("default");
+        assertThat(list.getIncompleteReason()).contains("[n1, n2]");
+    }
+
+    @Test
+    void emptyNodeRefusesCommandsForNodesAndTheBalancerUntilItHasJoined() {
+        cluster.getNode("n3").kill();
+        cluster.partition("n3");
+        cluster.addNode("n3", List.of("n1"));
+        cluster.partition("n3");
+        cluster.runForMillis(2_000);
+
+        for (AdminRequest.Builder request : List.of(
+                Requests.drain("n3"),
+                Requests.resume("n2"),
+                Requests.remove("n3", false),
+                Requests.remove("n2", true),
+                Requests.setBalancer(false))) {
+            cluster.runExpectingFailure("n3", request, FailureCode.UNAVAILABLE);
+        }
+
+        cluster.partition();
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getStatus("n1").getNodesList())
+                .map(NodeStatus::getState)
+                .containsOnly("alive");
+        assertThat(cluster.getStatus("n1").getBalancerPaused()).isTrue();
     }
 
     @Test

@@ -247,6 +247,8 @@ public final class RequestHandler {
 
     private CompletableFuture<AdminResponse> runOnNode(
             AdminRequest request, String node, Function<RequestBinding, CompletableFuture<Empty>> command) {
+        // A node that has not joined is a majority of the nodes that it knows.
+        context.requireCatalog();
         return nodeCommands
                 .surveyNode(node, "a command for a node")
                 .thenCompose(_ -> runBoundToNode(request, node, command));
@@ -262,6 +264,7 @@ public final class RequestHandler {
     }
 
     private CompletableFuture<AdminResponse> removeNode(AdminRequest request, long deadlineNanos) {
+        context.requireCatalog();
         String node = request.getRemoveNode().getNode();
         if (!request.getRemoveNode().getLost()) {
             boolean withoutMajority = request.getRemoveNode().getWithoutMajority();
@@ -279,6 +282,7 @@ public final class RequestHandler {
     }
 
     private CompletableFuture<AdminResponse> setBalancer(AdminRequest request) {
+        context.requireCatalog();
         String operation = "a change of the balancer";
         Supplier<CompletableFuture<RequestBinding>> binder = () -> completedFuture(RequestBinding.newBuilder()
                 .setIntentVersion(placement.createIntentVersion(placement.getBalancerVersion()))

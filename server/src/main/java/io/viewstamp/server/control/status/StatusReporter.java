@@ -57,7 +57,10 @@ public final class StatusReporter {
                         .build());
     }
 
-    /** A group can be missing only if each of its members is unresponsive, has lost its state or lacks the descriptor. */
+    /**
+     * A group can be missing only if each of its members is unknown, unresponsive, has lost its state or lacks the descriptor.
+     * An unresponsive majority of the catalog can create groups on nodes that have joined behind a partition.
+     */
     private String explainIncompleteList(ClusterSurvey survey) {
         if (!survey.getAwaitedNodes().isEmpty()) {
             return "the catalog " + describeAwaitedNodes(survey.getAwaitedNodes());
@@ -70,7 +73,9 @@ public final class StatusReporter {
                         .anyMatch(replica -> replica.getStateLost()
                                 || context.directory().findDescriptor(replica.getGroupId()) == null))
                 .count();
-        return unresponsiveNodes.isEmpty() || unresponsiveNodes.size() + uninformedCount < MIN_GROUP_SIZE
+        return unresponsiveNodes.isEmpty()
+                        || (unresponsiveNodes.size() + uninformedCount < MIN_GROUP_SIZE
+                                && survey.hasMajority(context.requireCatalog().members()))
                 ? ""
                 : "neither the catalog nor the nodes " + unresponsiveNodes + " replied";
     }
