@@ -12,7 +12,8 @@ why it may be incomplete, and `backup --all` refuses such a list. A namespace is
 catalog, confirms its deletion. The shutdown hook renames the partial directory before it deletes anything, so only one of the two
 renames succeeds.
 
-**Limit.** Without the catalog, fewer than three absent or wiped nodes count as proof of a complete list. A wiped node that runs
+**Limit.** Without the catalog, fewer than three absent or wiped nodes count as proof of a complete list,
+[unless they are the catalog's majority](bug-list-misses-growth-behind-partition.md). A wiped node that runs
 no recovering replica is not recognized. A namespace can therefore be missed if two members are down, the third is wiped, and no
 other node has ever heard of it.
 
