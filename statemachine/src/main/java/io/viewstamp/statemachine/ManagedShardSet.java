@@ -40,7 +40,7 @@ final class ManagedShardSet extends ShardSet {
 
     int heldShardCount;
 
-    /** Keeps a resized set without worker records, which an eviction or a lack of budget removes early. */
+    /** Keeps pins and drains, and a resized set without worker records, which an eviction or a lack of budget removes early. */
     LoggedTimers.@Nullable Timer retentionTimer;
 
     /** By session id. */
@@ -118,7 +118,7 @@ final class ManagedShardSet extends ShardSet {
         return isIdle() && workers.getWorkers().isEmpty() && (retentionTimer == null || formerShardCounts.isEmpty());
     }
 
-    /** Follows the end of a member or a reservation. */
+    /** Follows the end of a member or a reservation, and the drain of an absent worker. */
     void restartRetentionTimer() {
         if (table.hasLevelThree && members.isEmpty()) {
             cancelRetentionTimer();
@@ -128,7 +128,18 @@ final class ManagedShardSet extends ShardSet {
 
     void endRetention() {
         retentionTimer = null;
+        if (!retainsOperatorSettings()) {
+            workers.getWorkers().stream()
+                    .filter(Worker::hasOperatorSettings)
+                    .toList()
+                    .forEach(workers::removeWorker);
+        }
         markDirty();
+    }
+
+    /** Whether absent workers keep their pins and drains. Below feature level 3, that requires a member. */
+    boolean retainsOperatorSettings() {
+        return !members.isEmpty() || (table.hasLevelThree && (retentionTimer != null || workers.hasReservations()));
     }
 
     private void cancelRetentionTimer() {

@@ -227,6 +227,7 @@ final class WorkerTable {
             clearFailures(worker);
         } else if (isDrained) {
             markAbsent(worker);
+            shardSet.restartRetentionTimer();
         }
     }
 
@@ -252,7 +253,7 @@ final class WorkerTable {
             case PROBATION -> enterPhase(worker, WorkerState.Phase.RECOVERED);
             case RESERVED -> enterPhase(worker, WorkerState.Phase.REMEMBERED);
             case REMEMBERED -> {
-                if (!worker.hasOperatorSettings() || shardSet.getMembers().isEmpty()) {
+                if (!worker.hasOperatorSettings() || !shardSet.retainsOperatorSettings()) {
                     removeWorker(worker);
                     return;
                 }

@@ -68,6 +68,59 @@ class ShardContinuityTest {
         assertThat(fleet.getInfo().getShardCount()).isEqualTo(12);
     }
 
+    private void pinAndDrainFirstWorker() {
+        fleet.manage(TestFleet.createMove(0, "w0", true));
+        fleet.manage(request -> request.setDrain("w0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60_000})
+    void pinAndDrainOfAnAbsentWorkerOutlastARestartOfAllOthers(int rejoinTimeoutMillis) throws IOException {
+        TestFleet.Member absent = fleet.start(2, id -> fleet.createJoin(id).setRejoinTimeoutMillis(rejoinTimeoutMillis))
+                .getFirst();
+        pinAndDrainFirstWorker();
+        absent.close();
+        fleet.runFor(WorkerTable.RETENTION_MILLIS - 1000);
+
+        endAllMembers(false);
+        fleet.failOverToRestoredReplica();
+
+        assertThat(fleet.start(2).getFirst().getShards()).as("shards of the drained worker").isEmpty();
+        assertThat(fleet.getInfo().getShards(0).hasPinnedWorkerIndex()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60_000})
+    void setWithPinsAndDrainsIsDroppedAfterTheRetentionTime(int rejoinTimeoutMillis) throws IOException {
+        TestFleet.Member absent = fleet.start(2, id -> fleet.createJoin(id).setRejoinTimeoutMillis(rejoinTimeoutMillis))
+                .getFirst();
+        pinAndDrainFirstWorker();
+        absent.close();
+        fleet.runFor(WorkerTable.RETENTION_MILLIS / 2);
+        List.copyOf(fleet.members).forEach(TestFleet.Member::close);
+        fleet.failOverToRestoredReplica();
+
+        assertSetIsDroppedAfter(rejoinTimeoutMillis + WorkerTable.RETENTION_MILLIS);
+    }
+
+    @Test
+    void drainInASetWithoutMembersLastsForTheRetentionTime() {
+        fleet.start(1);
+        endAllMembers(true);
+        fleet.runFor(WorkerTable.RETENTION_MILLIS / 2);
+        fleet.manage(request -> request.setDrain("w0"));
+
+        assertSetIsDroppedAfter(WorkerTable.RETENTION_MILLIS);
+    }
+
+    private void assertSetIsDroppedAfter(long durationMillis) {
+        fleet.runFor(durationMillis - 2000);
+        assertThat(fleet.getJoinFailure(fleet.createJoin("w0").setShardCount(2)).getMessage())
+                .contains("shard_count=2 differs from the 12 shards");
+        fleet.runFor(4000);
+        assertThat(fleet.start(1, id -> fleet.createJoin(id).setShardCount(2)).getFirst().getShards()).hasSize(2);
+    }
+
     @Test
     void neitherAJoinNorACampaignReplacesAnAbandonedSet() {
         fleet.start(2);
