@@ -181,6 +181,14 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
         assertTakeoverAfterEndedSession();
     }
 
+    @Test
+    @ExpectedFailure("A successor whose first join finds its session ended can be replaced if its clock is behind")
+    void successorWhoseClockIsBehindWinsAfterAFirstJoinWithAnEndedSession() {
+        startCluster();
+        client.runtime.setWallClockOffsetMicros(60_000_000);
+        assertTakeoverAfterEndedSession();
+    }
+
     private void assertTakeoverAfterEndedSession() {
         ScriptedClient successor = new ScriptedClient(cluster, "successor");
         Session revoked = openSession(successor, ScriptedClient.NAMESPACE);
