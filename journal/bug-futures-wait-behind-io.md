@@ -16,3 +16,19 @@ it does so only if most workers are blocked in I/O, and up to 256 threads. Looki
 Callbacks that sleep or park briefly still add no thread, because they resemble lock contention.
 
 **Its test** was that expected failure, with 700 callbacks and 20 s.
+
+## A bounded attempt, also dropped
+
+A worker counted as blocked if it was in native code and its own CPU time had not changed since the last check. While no callback returned and most workers were blocked, the pool got two
+extra threads for each, up to a limit. These exited after their callback once the I/O had ended. Callbacks that only compute cannot trigger that, but those that compute after their I/O do.
+
+Measured with a client and three nodes on the same four cores. In the last two columns, 400 callbacks wait for a database that stalls for 3 s, and then compute for 300 ms each; the TTL is 2 s.
+
+| Limit of extra threads | A future's wait behind 200 blocked callbacks | Peak threads of the JVM | Runs that lost the shard |
+|---|---|---|---|
+| 0 (unchanged) | 20 s (measured earlier) | 147, 186 | 0 of 2 |
+| 128 | 7.1 s | 197, 210 | 0 of 2 |
+| 256 | 1.2 s, while another callback computed | 345, 411 | 2 of 2 |
+
+The limit of 256 passed the case that undid the first attempt (300 threads, no loss, one run), but still exchanges late futures for lost shards. With 128 the wait remains, and so presumably does
+the risk on fewer cores. A callback that has started cannot be held back when its I/O ends, so only the application can choose the thread count, with a `callbackExecutor`.

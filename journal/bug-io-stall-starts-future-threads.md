@@ -6,7 +6,7 @@
 
 **Cause.** The fix for [futures that wait behind I/O](bug-futures-wait-behind-io.md) doubled the pool in each check during the stall. Afterwards all threads computed, and delayed the renewals.
 
-**Fix.** That change is reverted. A bound on the threads was not tried, because the change also had no effect while a single callback computed.
+**Fix.** That change is reverted. It also had no effect while a single callback computed. [A bounded form](bug-futures-wait-behind-io.md#a-bounded-attempt-also-dropped) lost shards too.
 
 **Cost.** Futures wait behind callbacks that block in I/O, which is a known issue again.
 

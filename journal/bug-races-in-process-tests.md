@@ -26,3 +26,21 @@ the watchdog's latency. An independent tester (a model) showed that a kill deadl
 
 **Made strict again.** `ResourceFailureTest` lists once, over a link whose delay makes the listing last for seconds. The outage in `MonitoringTest` waits only for gossip and
 for the replicas, which detect it independently, and then samples each other metric and the page once. A namespace page is still requested again if its node could not read it within 3 s.
+
+## Repetitions that remain
+
+A developer (a model) who wrote none of them compared these tests with those of 0.2.0, and narrowed what they repeat.
+
+| Test | Why one attempt was wrong | Limit now |
+|---|---|---|
+| `NodeFailureTest`, failed replica | A pause of 100 ms may change the view, and `NOT_PRIMARY` is then correct. | Unchanged: five attempts, each after a verified view change without execution |
+| `CommandsTest`, fields of `status` | A late node and a view change are documented results. | 15 s instead of 60 s |
+| `EtcdProtocolTest`, grant delay | A stall can use up the 1 s before the deadline. | Three attempts instead of ten. The threshold stays 250 ms, because that second can be spread over several writes of the probe. |
+| `AddressChangeTest` | A read without a completed handshake cannot name the cluster id. | Three attempts instead of 45 s. A probe that fails within 1 s fails the test. |
+| `RevocationTest` | A credential that expires during the setup is correctly refused. | Three attempts instead of any number. A failed reload is never repeated. |
+| `MonitoringTest` | A page may report a failed read, and results are reused for 500 ms. | Only such a page or status 503 is requested again. `groups_without_majority` is sampled after the outage's detection again. |
+
+The same reader found no lost assertion in the reserved ports of `DevTest`, the 20 calls of `ShadedClientTest` or the mock of `ClusterControllerTest`.
+
+Two narrowed cases cannot be restored. `ForcedRecoveryTest` cannot imitate a member of 0.2.0, because a simulated node of level 2 still announces level 3 in its handshake; `PeerLevelsTest` covers
+that level. `ReacquisitionTest` once required that later keys of a lease leave its revocation unfenced, but [each is now an acquisition](bug-etcd-late-release-of-any-lock.md).

@@ -85,7 +85,9 @@ class ShardContinuityTest {
         endAllMembers(false);
         fleet.failOverToRestoredReplica();
 
-        assertThat(fleet.start(2).getFirst().getShards()).as("shards of the drained worker").isEmpty();
+        assertThat(fleet.start(2).getFirst().getShards())
+                .as("shards of the drained worker")
+                .isEmpty();
         assertThat(fleet.getInfo().getShards(0).hasPinnedWorkerIndex()).isTrue();
     }
 
@@ -118,7 +120,10 @@ class ShardContinuityTest {
         assertThat(fleet.getJoinFailure(fleet.createJoin("w0").setShardCount(2)).getMessage())
                 .contains("shard_count=2 differs from the 12 shards");
         fleet.runFor(4000);
-        assertThat(fleet.start(1, id -> fleet.createJoin(id).setShardCount(2)).getFirst().getShards()).hasSize(2);
+        assertThat(fleet.start(1, id -> fleet.createJoin(id).setShardCount(2))
+                        .getFirst()
+                        .getShards())
+                .hasSize(2);
     }
 
     @Test

@@ -868,6 +868,30 @@ class MemoryPressureTest extends ScriptedFailureTest {
     /** The keys take about 70% of the limit of {@code memory_bytes}. Each list ends as compacted, and is repeated. */
     @Test
     void repeatedListsDelayWritesOnlyOnceIfNoMemberIsNearlyFull() {
+        repeatListsUnderOverwrites();
+    }
+
+    @Test
+    @ExpectedFailure("Within 30 s of a list that delayed writes, a short list ends as compacted under overwrites")
+    void shortListCompletesSoonAfterOneThatDelayedWrites() {
+        assertShortListCompletesAfterRepeatedLists(0);
+    }
+
+    @Test
+    void shortListCompletesThirtySecondsAfterOneThatDelayedWrites() {
+        assertShortListCompletesAfterRepeatedLists(30_000);
+    }
+
+    private void assertShortListCompletesAfterRepeatedLists(int pauseMillis) {
+        repeatListsUnderOverwrites();
+        client.put("large", VALUE);
+        cluster.runForMillis(pauseMillis);
+        ScriptedClient reader = new ScriptedClient(cluster, "later-reader");
+
+        assertThatCode(() -> listUnderOverwrites(reader, 25, 300, VALUE)).doesNotThrowAnyException();
+    }
+
+    private void repeatListsUnderOverwrites() {
         startCluster(LIMITS);
         putValues("key", 160);
         ScriptedClient reader = new ScriptedClient(cluster, "reader");

@@ -145,7 +145,7 @@ class CommandsTest {
         // A node that replies late is reported as suspect or without its replica for a moment. Only that repeats the
         // command.
         AtomicReference<JsonNode> status = new AtomicReference<>();
-        Polling.waitUntil(() -> "no late node in " + status.get(), CommandRunner.TIMEOUT, () -> {
+        Polling.waitUntil(() -> "no late node in " + status.get(), Duration.ofSeconds(15), () -> {
             status.set(cli.run("status --json --namespace default").getJson());
             assertConstantFields(status.get());
             return status.get().at("/nodes/0/state").asText().equals("alive")

@@ -472,7 +472,7 @@ class EtcdProtocolTest {
                 grant = restored.callAsync(
                         EtcdMethods.LEASE_GRANT, Etcd.LeaseGrantRequest.getDefaultInstance(), Duration.ofSeconds(3));
                 hasStalled = measureLongestWriteMillis(restored, startNanos, grant) >= 250;
-            } while (hasStalled && isTimeout(catchThrowable(grant::join)) && ++attemptCount < 10);
+            } while (hasStalled && isTimeout(catchThrowable(grant::join)) && ++attemptCount < 3);
             assertThatThrownBy(grant::join).hasMessageContainingAll("UNAVAILABLE", "grant_delay_millis=60000");
             assertThat(lock).isNotDone();
         }

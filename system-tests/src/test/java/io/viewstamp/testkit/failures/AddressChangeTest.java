@@ -199,7 +199,11 @@ class AddressChangeTest {
             foreign.start();
             waitUntilNormal(theirs, foreign);
 
-            Polling.waitUntil("a read without a stall", TIMEOUT, () -> verifyRefusal(namespace, theirs, foreign));
+            for (int attemptCount = 1; !verifyRefusal(namespace, theirs, foreign); attemptCount++) {
+                assertThat(attemptCount)
+                        .as("stalled reads that did not name the cluster id")
+                        .isLessThan(3);
+            }
         }
     }
 
@@ -213,7 +217,9 @@ class AddressChangeTest {
             try {
                 foreignCluster.getStatus(foreignNode, StatusRequest.getDefaultInstance());
             } catch (UnavailableException e) {
-                stalled = true;
+                if (System.nanoTime() - probeStartNanos < TimeUnit.SECONDS.toNanos(1)) {
+                    throw e;
+                }
             }
             long nowNanos = System.nanoTime();
             stalled |= nowNanos - probeStartNanos >= TimeUnit.SECONDS.toNanos(1);

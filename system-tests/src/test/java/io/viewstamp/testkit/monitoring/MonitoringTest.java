@@ -35,7 +35,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,13 +127,15 @@ class MonitoringTest {
                 () -> scrapeSeries(cluster.findPrimary(namespace)).get(series) == expected);
     }
 
-    /** Returns the first page that has all of {@code expectedTexts}. A page omits what its node cannot read in time. */
+    /** Repeats the request only while the node reports a failed read. The first other page must have {@code expectedTexts}. */
     private static String waitForPage(LocalNode node, String path, String... expectedTexts) {
         AtomicReference<String> page = new AtomicReference<>();
         Polling.waitUntil(() -> List.of(expectedTexts) + " in " + page.get(), TIMEOUT, () -> {
-            page.set(getPath(node, path).body());
-            return Stream.of(expectedTexts).allMatch(page.get()::contains);
+            HttpCaller.Reply reply = getPath(node, path);
+            page.set(reply.body());
+            return reply.status() != 503 && !reply.body().contains("Cannot be read:");
         });
+        assertThat(page.get()).contains(expectedTexts);
         return page.get();
     }
 
@@ -255,6 +256,11 @@ class MonitoringTest {
                     .toList()
                     .forEach(CompletableFuture::join);
             LocalNode node = cluster.findPrimary("elected");
+            // A cached status can precede the namespace.
+            Polling.waitUntil(
+                    "the page",
+                    TIMEOUT,
+                    () -> getPath(node, "/namespace?name=elected").body().contains("<h2>Elections</h2>"));
 
             assertThat(waitForPage(node, "/namespace?name=elected", "<h2>Elections</h2>"))
                     .containsSubsequence(
@@ -350,6 +356,8 @@ class MonitoringTest {
         waitForCacheExpiry();
         assertThat(getPath(survivor, "/live").status()).isEqualTo(200);
         assertThat(scrapeSeries(survivor).get("viewstamp_groups_not_serving")).isPositive();
+        assertThat(scrapeSeries(survivor).get("viewstamp_groups_without_majority"))
+                .isPositive();
         assertThat(getPath(survivor, "/").body())
                 .contains("not ready: its replica of", "Not serving:", "force-recover");
 

@@ -24,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to open connections when their credential ends. */
 class RevocationTest extends SecuredClusterFixture {
+    /** Permits three attempts, with lifetimes of 10, 20 and 40 s. */
+    private static final int LAST_ATTEMPT_LIFETIME_SECONDS = 40;
+
+    private boolean isAccessFileReloaded;
     private boolean areStreamsOpen;
 
     @ParameterizedTest
@@ -37,8 +41,11 @@ class RevocationTest extends SecuredClusterFixture {
             try {
                 checkOpenStreams(name, name + "-" + lifetimeSeconds, expiry);
             } catch (IOException | RuntimeException | AssertionError e) {
-                // Only a setup that has outlasted its credential is repeated.
-                if (areStreamsOpen || Instant.now().isBefore(expiry)) {
+                // Only a setup that has outlasted its credential is repeated. The reload uses no expiring credential.
+                if (!isAccessFileReloaded
+                        || lifetimeSeconds >= LAST_ATTEMPT_LIFETIME_SECONDS
+                        || areStreamsOpen
+                        || Instant.now().isBefore(expiry)) {
                     throw e;
                 }
             }
@@ -55,6 +62,7 @@ class RevocationTest extends SecuredClusterFixture {
                                 AccessPolicy.hashToken(secret),
                                 AccessPolicy.hashToken("expiring-" + secret),
                                 expiry);
+        isAccessFileReloaded = false;
         CLIENT_TABLES.add(table);
         writeAccessFile();
         for (LocalNode reloading : cluster.getNodes()) {
@@ -63,6 +71,7 @@ class RevocationTest extends SecuredClusterFixture {
                         "the reload", TIMEOUT, () -> etcd.readKey("orders").waitForCode() == Status.Code.OK);
             }
         }
+        isAccessFileReloaded = true;
         TlsFiles files = token.isEmpty() ? credentials.issueCertificate(toClient(clientName), expiry) : null;
         try (ViewstampClient client = openClient(files, token);
                 RawConnection raw = connectRaw(files);
