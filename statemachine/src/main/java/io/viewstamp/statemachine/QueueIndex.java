@@ -36,6 +36,9 @@ final class QueueIndex {
     /** Has the same keys as {@link #queuesByPrefix}. */
     private final Map<ByteString, RecordSizes> sizesByPrefix = new HashMap<>();
 
+    /** An estimate has no {@link WorkBudget}, so estimates scan only one range between two executed queue reads. */
+    private boolean mayScanForEstimate = true;
+
     QueueIndex(KeyTree tree) {
         this.tree = tree;
     }
@@ -63,10 +66,19 @@ final class QueueIndex {
         return Objects.requireNonNull(sizesByPrefix.get(prefix));
     }
 
-    /** Returns the lengths of the current records in the range of {@code request}, or null unless it reads a long queue. */
+    /** Returns the lengths of the current records in the range of {@code request}, or null unless that has an index. */
     @Nullable
     RecordSizes findSizes(RangeRequest request) {
-        return isQueueRead(request) && indexQueue(request) != null ? getSizes(request.getKey()) : null;
+        if (!isQueueRead(request)) {
+            return null;
+        }
+        if (!queuesByPrefix.containsKey(request.getKey())) {
+            if (!mayScanForEstimate) {
+                return null;
+            }
+            mayScanForEstimate = false;
+        }
+        return indexQueue(request) != null ? getSizes(request.getKey()) : null;
     }
 
     private @Nullable NavigableSet<byte[]> findQueue(byte[] record) {
@@ -76,7 +88,11 @@ final class QueueIndex {
     /** Returns the first two current records of {@code request}, or null if it needs a scan. */
     @Nullable
     List<byte[]> findFirstRecords(RangeRequest request) {
-        NavigableSet<byte[]> queue = isQueueRead(request) ? indexQueue(request) : null;
+        if (!isQueueRead(request)) {
+            return null;
+        }
+        mayScanForEstimate = true;
+        NavigableSet<byte[]> queue = indexQueue(request);
         if (queue == null) {
             return null;
         }

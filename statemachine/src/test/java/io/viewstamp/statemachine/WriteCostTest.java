@@ -40,6 +40,29 @@ class WriteCostTest {
         assertThat(estimateAcquisitionBytes(group)).isGreaterThan(50_000);
     }
 
+    @Test
+    void estimatesScanOneUnindexedQueuePerExecutedQueueRead() {
+        TestGroup group = createQueue(300);
+        long sessionId = group.openSession(60_000);
+        for (int index = 0; index < 300; index++) {
+            group.execute(putEphemeral("mixed/" + index, "", sessionId));
+        }
+        group.execute(put("mixed/persistent", ""));
+        Command.Builder command = executeAll(put("counter", ""));
+        for (String name : new String[] {"mixed", "lock"}) {
+            command.getTxnBuilder()
+                    .addSuccessBuilder()
+                    .setRange(selectRange(name + "/", name + "0")
+                            .setSortTarget(RangeRequest.SortTarget.CREATE_REVISION)
+                            .setLimit(1));
+        }
+
+        group.execute(command);
+        assertThat(group.lastWriteCostBytes).isGreaterThan(200_000);
+        group.execute(command);
+        assertThat(group.lastWriteCostBytes).isLessThan(200_000);
+    }
+
     private static TestGroup createQueue(int waiterCount) {
         TestGroup group = TestGroup.createActive();
         group.execute(put("unrelated", "x".repeat(100_000)));
