@@ -10,6 +10,6 @@
 Counts stay, and so does the `keys_only` read of a key that the transaction deletes, which an etcd release needs. The `keys_only` reads of a branch may total 8 KiB.
 
 **Cost.** Beyond that margin, a failed compare-and-set that returns the current value, and a put with `return_previous`, end with `QUOTA_EXCEEDED`.
-The results of counts and of conflicting releases are still bounded only by the client table.
+The results of counts and of conflicting releases were [bounded later](bug-surplus-results-exhaust-heap.md).
 
 **Tests.** `WriteAdmissionTest.smallResultsAreRefusedFarBeyondTheReserve` and `manyReadsOfALongKeyNeedTheReserve`, which fail without the fix.

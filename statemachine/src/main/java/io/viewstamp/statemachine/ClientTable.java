@@ -37,6 +37,16 @@ final class ClientTable {
         return resultBytes;
     }
 
+    long getResultBytes(long clientId) {
+        ClientEntry client = clients.get(clientId);
+        return client == null ? 0 : client.getResultBytes();
+    }
+
+    boolean hasResult(long clientId, long number) {
+        ClientEntry client = clients.get(clientId);
+        return client != null && number >= client.getFirstResultNumber() && number < client.nextRequestNumber;
+    }
+
     /** Returns the next request number of each client whose results exceed {@code minBytes}, by client id. */
     Long2LongMap findClientsWithResults(long minBytes) {
         Long2LongMap nextNumbers = new Long2LongLinkedOpenHashMap();

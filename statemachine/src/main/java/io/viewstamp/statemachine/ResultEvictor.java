@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
  * Discards, through the log, the large cached results of idle clients while memory is short. Only a client's next write
  * acknowledges its results, so those of a client that has died would stay forever. The client remains registered, and a
  * result stays until its request has timed out. Timeouts above the idle interval are logged for later primaries.
+ * Only {@link #discardSurplusResults} disregards the timeouts.
  */
 final class ResultEvictor {
     /** Of the serving clock. A client is idle if it has had no new request for a whole interval. */
@@ -21,6 +22,9 @@ final class ResultEvictor {
     private static final int FEATURE_LEVEL = 3;
 
     private static final int MIN_RESULT_BYTES = 1024;
+
+    /** By how much the results may grow while a member is beyond the margin of its reserve. */
+    private static final int MAX_RESULT_GROWTH_BYTES = 64 * 1024;
 
     private static final int MIN_CLIENT_COUNT = 256;
     private static final long LAST_REQUEST_NUMBER = Long.MAX_VALUE - 1;
@@ -38,12 +42,20 @@ final class ResultEvictor {
     private int admittedClientCount;
     private long lastEvictedClientId;
 
+    /** The size of the results when all members were last within the margin of their reserves. */
+    private long admittedResultBytes;
+
+    // The last surplus result whose removal was logged.
+    private long lastDiscardedClientId;
+    private long lastDiscardedNumber;
+
     ResultEvictor(ServiceContext context, NamespaceState state, ServingClock clock, LogWriter log) {
         this.context = context;
         this.state = state;
         this.clock = clock;
         this.log = log;
         this.admittedClientCount = state.clients.getClientCount();
+        this.admittedResultBytes = state.clients.getResultBytes();
     }
 
     /** Keeps the results of a client for as long as it may retry a write that has {@code timeoutMillis} left. */
@@ -67,6 +79,7 @@ final class ResultEvictor {
 
     void tick() {
         evictSurplusClients();
+        discardSurplusResults();
         discardIdleResults();
     }
 
@@ -82,6 +95,39 @@ final class ResultEvictor {
                 }
             }
         }
+    }
+
+    /**
+     * Deletions, overwrites and refusals have results too, and pass any admission. Beyond the margin of the reserve they
+     * displace the results of the least recent clients, as at the client table's own limit.
+     */
+    private void discardSurplusResults() {
+        if (WriteAdmission.isWithinResultMargin(context)) {
+            admittedResultBytes = state.clients.getResultBytes();
+        }
+        long surplusBytes = state.clients.getResultBytes() - admittedResultBytes - MAX_RESULT_GROWTH_BYTES;
+        if (surplusBytes <= 0 || state.clients.hasResult(lastDiscardedClientId, lastDiscardedNumber)) {
+            return;
+        }
+        Long2LongMap nextNumbers = state.clients.findClientsWithResults(MIN_RESULT_BYTES);
+        if (nextNumbers.isEmpty()) {
+            nextNumbers = state.clients.findClientsWithResults(0);
+        }
+        for (Long2LongMap.Entry client : nextNumbers.long2LongEntrySet()) {
+            if (surplusBytes <= 0 || !discardResults(client.getLongKey(), client.getLongValue())) {
+                return;
+            }
+            lastDiscardedClientId = client.getLongKey();
+            lastDiscardedNumber = client.getLongValue() - 1;
+            surplusBytes -= state.clients.getResultBytes(client.getLongKey());
+        }
+    }
+
+    /** Below {@link #FEATURE_LEVEL}, only an unregistration executes alike on all releases. */
+    private boolean discardResults(long clientId, long nextNumber) {
+        return state.hasFeatureLevel(FEATURE_LEVEL)
+                ? submitWrite(clientId, nextNumber - 1, nextNumber)
+                : submitWrite(clientId, LAST_REQUEST_NUMBER, LAST_REQUEST_NUMBER);
     }
 
     /** Discards the results below {@code lowestPendingNumber}. If {@code number} is not below it, also unregisters the client. */
@@ -112,7 +158,7 @@ final class ResultEvictor {
                     // An earlier primary may have logged the request just before this one began.
                     && lastCheckMillis >= state.clients.getTimeoutMillis(client.getLongKey())
                     && !deadlineMillisByClientId.containsKey(client.getLongKey())) {
-                submitWrite(client.getLongKey(), nextNumber - 1, nextNumber);
+                discardResults(client.getLongKey(), nextNumber);
             }
         }
     }

@@ -76,7 +76,7 @@ final class WriteAdmission {
         // Deleting a namespace needs writes to the catalog.
         String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
         if (shortage != null && !enlargesState(command)) {
-            boolean isWithinMargin = context.findMemberShortage(-SMALL_RESULT_MARGIN_BYTES, true) == null;
+            boolean isWithinMargin = isWithinResultMargin(context);
             if (cost.getResultBytes() <= (isWithinMargin ? MAX_SMALL_RESULT_BYTES : 0)) {
                 shortage = null;
             } else if (command.hasTxn()
@@ -105,6 +105,10 @@ final class WriteAdmission {
             entry.setRefusal(lastRefusal);
         }
         return estimateCost(entry.getWrite());
+    }
+
+    static boolean isWithinResultMargin(ServiceContext context) {
+        return context.findMemberShortage(-SMALL_RESULT_MARGIN_BYTES, true) == null;
     }
 
     /** For a command with growth: returns false if that consists only of its cached result. */
