@@ -15,6 +15,7 @@ has a TTL above 24 hours, because nothing could end its wait after the seal. The
   every restore of its backups. This limit is that command: back the successor up, and restore that backup.
 
 **Tests**, which failed before. In `LockReplacementTest`: `deletionIsRefusedUntilALockWithATtlAboveOneDayIsRevoked`, `forcedRecoveryDelaysLocksForATtlAboveOneDay` and
-`restoreDelaysLocksForATtlAboveOneDay`. `LifecycleTest.lockWithATtlAboveOneDayCountsInFullFromFeatureLevelThree`. Its `lockDelayAboveOneDayCountsInFullForTheNextSuccessor` is expected to fail.
+`restoreDelaysLocksForATtlAboveOneDay`. `LifecycleTest.lockWithATtlAboveOneDayCountsInFullFromFeatureLevelThree`. Its `lockDelayAboveOneDayCountsInFullForTheNextSuccessor` and
+`lockWithATtlAboveOneDayCountsInFullAtFeatureLevelTwo` are expected to fail.
 
 **Cost.** Longer waits, also for data that a transaction wrote with such a lease. A replica counts the wait anew after its restart.

@@ -11,4 +11,4 @@ and the group's activation, a lock with a longer TTL could get a second holder.
 
 **Test.** `CatalogRecoveryTest.committedGroupIsActivatedWithItsGrantDelay`.
 
-**Cost.** Two more rounds of calls, only for a delay above 5 minutes.
+**Cost.** Two more rounds of calls, only for a delay [above 60 s](bug-recovered-catalog-forgets-lost-wait.md).

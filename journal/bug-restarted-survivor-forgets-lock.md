@@ -12,4 +12,4 @@ A survivor of an earlier release has no such call, and [must be upgraded first](
 **Tests**, which failed before. In `LockReplacementTest`: `forcedRecoveryWaitsForALockInTheUncommittedLogOfItsSurvivor`, `deletionWaitsForALockInTheUncommittedLogOfItsSurvivor` and
 `forcedRecoveryKeepsAQuotaFromTheUncommittedLogOfItsSurvivor`.
 
-**Cost.** One more call. Such a recovery builds two copies, one after the other, and such a deletion needs the memory for one.
+**Cost.** One more call. Such a recovery builds two copies, one after the other, and such a deletion builds one [if it has the memory](bug-lost-namespace-deletion-needs-memory.md).

@@ -89,7 +89,7 @@ public interface ClusterDirectory {
     /** Gossips a parameter of a group that has no descriptor yet. The manager does not interpret it. */
     void setActivationDelayMillis(long groupId, long delayMillis);
 
-    /** Returns 0 if none was set, or if the group has had target members since. */
+    /** Returns 0 if none was set. A node of a release up to 0.2.0 erases it when it changes the target members. */
     long getActivationDelayMillis(long groupId);
 
     /** Gossips the wait of a group's deletion, or 0 once it has ended. The manager does not interpret it. */

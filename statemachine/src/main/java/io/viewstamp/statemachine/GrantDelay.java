@@ -2,11 +2,18 @@ package io.viewstamp.statemachine;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.ActivateRequest;
+import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.statemachine.codec.LogEntries;
+import io.viewstamp.statemachine.format.LogEntry;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,10 +132,66 @@ final class GrantDelay {
                 state.sessions.maxLockTtlMillis, Limits.MAX_CANDIDATE_TTL_MILLIS, Limits.MAX_LOCK_TTL_MILLIS);
         delayMillis = Math.max(delayMillis, state.sessions.getLongestTtlMillis(getMaxCountedTtlMillis(state)));
         delayMillis = Math.max(delayMillis, computeForLongLocks(state));
-        Hold lockHold = findLockHold(state);
-        Hold hold = lockHold == null ? findActivationHold(state) : lockHold;
+        Hold hold = findLongestHold(state);
         delayMillis = Math.max(delayMillis, hold == null ? 0 : getInheritedMillis(hold));
         return limitDelay(state, delayMillis);
+    }
+
+    /** Returns an upper bound of {@link #computeWithoutSeal} after any prefix of {@code entries}, without executing them. */
+    static long computeUpperBound(NamespaceState state, Collection<byte[]> entries) {
+        long delayMillis = computeWithoutSeal(state);
+        long openedTtlMillis = 0;
+        for (byte[] bytes : entries) {
+            LogEntry entry = LogEntries.decode(bytes);
+            Command command = entry.getWrite().getCommand();
+            long ttlMillis = command.getOpenSession().getTtlMillis();
+            openedTtlMillis = Math.max(openedTtlMillis, ttlMillis);
+            long commandDelayMillis = switch (command.getBodyCase()) {
+                case OPEN_SESSION -> ttlMillis <= getMaxCountedTtlMillis(state) ? ttlMillis : 0;
+                case PUT -> getMaxLockTtlMillis(state, command.getPut(), false, openedTtlMillis);
+                case TXN -> getMaxLockTtlMillis(state, command.getTxn(), openedTtlMillis);
+                case ACTIVATE ->
+                    Math.max(
+                            command.getActivate().getGrantDelayMillis(),
+                            command.getActivate().getLockDelayMillis());
+                default -> 0;
+            };
+            if (entry.hasFeatureLevel()) {
+                // recordEarlierLocks can count any session.
+                commandDelayMillis = Math.max(openedTtlMillis, state.sessions.getLongestTtlMillis(Long.MAX_VALUE));
+            }
+            delayMillis = Math.max(delayMillis, commandDelayMillis);
+        }
+        return Math.min(delayMillis, Limits.MAX_LOCK_DELAY_MILLIS);
+    }
+
+    private static long getMaxLockTtlMillis(NamespaceState state, TxnRequest txn, long openedTtlMillis) {
+        return Stream.concat(txn.getSuccessList().stream(), txn.getFailureList().stream())
+                .mapToLong(operation -> operation.hasTxn()
+                        ? getMaxLockTtlMillis(state, operation.getTxn(), openedTtlMillis)
+                        : getMaxLockTtlMillis(state, operation.getPut(), true, openedTtlMillis))
+                .max()
+                .orElse(0);
+    }
+
+    /** @param openedTtlMillis the longest TTL of the sessions that {@code state} does not have yet */
+    private static long getMaxLockTtlMillis(
+            NamespaceState state, PutRequest put, boolean isConditional, long openedTtlMillis) {
+        if (put.getKeepSession()) {
+            return Math.max(openedTtlMillis, state.sessions.getLongestTtlMillis(Long.MAX_VALUE));
+        }
+        long sessionId = put.getSessionId();
+        if (sessionId == 0
+                || !LockKeys.isAcquisition(put.getKey().toByteArray(), put.getValue(), sessionId, isConditional)) {
+            return 0;
+        }
+        Session session = state.sessions.findSession(sessionId, 0);
+        return Math.max(openedTtlMillis, session == null ? 0 : session.ttlMillis);
+    }
+
+    private static @Nullable Hold findLongestHold(NamespaceState state) {
+        Hold lockHold = findLockHold(state);
+        return lockHold == null ? findActivationHold(state) : lockHold;
     }
 
     /** The lease behind a hold cannot be revoked, so only another replacement lets an operator end a hold of years. */

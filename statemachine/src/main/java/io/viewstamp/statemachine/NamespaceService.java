@@ -13,6 +13,7 @@ import io.viewstamp.statemachine.format.LogEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
@@ -270,6 +271,11 @@ public final class NamespaceService implements GroupService {
     @Override
     public NamespaceInfo getInfo() {
         return state.getInfo();
+    }
+
+    @Override
+    public long computeMaxSuccessorDelayMillis(Collection<byte[]> commands) {
+        return GrantDelay.computeUpperBound(state, commands);
     }
 
     @Override

@@ -26,11 +26,15 @@ import io.viewstamp.protocol.KeyValue;
 import io.viewstamp.protocol.ListSessionsRequest;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.codec.LogEntries;
+import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LifecycleTest {
@@ -99,6 +103,37 @@ class LifecycleTest {
     }
 
     @Test
+    void upperBoundOfTheSuccessorDelayCountsOnlyPossibleLocks() {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(400_000);
+        Command.Builder dataPut = putEphemeral("data", "value", sessionId);
+        Command.Builder keepSession = put("data", "value");
+        keepSession.getPutBuilder().setKeepSession(true);
+        Command.Builder open = Command.newBuilder();
+        open.getOpenSessionBuilder().setSessionId(77).setTtlMillis(500_000);
+
+        assertThat(computeMaxDelayMillis(group, put("k", "v"), dataPut, open)).isEqualTo(60_000);
+        assertThat(computeMaxDelayMillis(group, putEphemeral("/locks/a", "", sessionId)))
+                .isEqualTo(400_000);
+        assertThat(computeMaxDelayMillis(group, executeAll(executeAll(dataPut))))
+                .isEqualTo(400_000);
+        assertThat(computeMaxDelayMillis(group, keepSession)).isEqualTo(400_000);
+        assertThat(computeMaxDelayMillis(group, open, putEphemeral("/locks/a", "", 77)))
+                .isEqualTo(500_000);
+        assertThat(computeMaxDelayMillis(group, activate(1, 600_000, 0))).isEqualTo(600_000);
+        open.getOpenSessionBuilder().setTtlMillis(200_000);
+        assertThat(computeMaxDelayMillis(group, open)).isEqualTo(200_000);
+    }
+
+    private static long computeMaxDelayMillis(TestGroup group, Command.Builder... commands) {
+        return group.backup.computeMaxSuccessorDelayMillis(Stream.of(commands)
+                .map(command -> LogEntries.encode(LogEntry.newBuilder()
+                        .setWrite(Write.newBuilder().setCommand(command))
+                        .build()))
+                .toList());
+    }
+
+    @Test
     void lockWithATtlAboveOneDayCountsInFullFromFeatureLevelThree() {
         for (int featureLevel = 2; featureLevel <= 3; featureLevel++) {
             TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
@@ -112,6 +147,19 @@ class LifecycleTest {
             assertThat(info.getLongestGrantTtlMillis()).isEqualTo(expectedMillis);
             assertThat(info.getSuccessorDelayMillis()).isEqualTo(expectedMillis);
         }
+    }
+
+    @Test
+    @ExpectedFailure("Below feature level 3, a replacement waits at most 24 hours for a lock")
+    void lockWithATtlAboveOneDayCountsInFullAtFeatureLevelTwo() {
+        TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
+        group.supportedFeatureLevel = 2;
+        long ttlMillis = TimeUnit.DAYS.toMillis(2);
+        group.execute(activate(1, 0, 0));
+        group.execute(putEphemeral("/locks/truck", "", group.openSession(ttlMillis)));
+
+        assertThat(group.execute(seal()).getNamespaceInfo().getSuccessorDelayMillis())
+                .isEqualTo(ttlMillis);
     }
 
     @Test

@@ -107,11 +107,8 @@ public final class Intents {
     }
 
     public void setReplacedGroup(long successorId, long replacedId) {
-        store.publishEntry(Entry.newBuilder()
-                .setTarget(TargetEntry.newBuilder()
-                        .setGroupId(successorId)
-                        .setVersion(createVersion(getTargetVersion(successorId)))
-                        .setReplacedGroupId(replacedId)));
+        store.publishEntry(
+                Entry.newBuilder().setTarget(createNextEntry(successorId).setReplacedGroupId(replacedId)));
     }
 
     public void setActivationDelayMillis(long groupId, long delayMillis) {
@@ -151,10 +148,10 @@ public final class Intents {
 
     private void publishTarget(long groupId, long version, List<String> members) {
         store.publishEntry(Entry.newBuilder()
-                .setTarget(TargetEntry.newBuilder()
+                .setTarget(getTargetEntry(groupId).toBuilder()
                         .setGroupId(groupId)
                         .setVersion(version)
-                        .setDeletionWaitMillis(getTargetEntry(groupId).getDeletionWaitMillis())
+                        .clearMembers()
                         .addAllMembers(members)));
     }
 

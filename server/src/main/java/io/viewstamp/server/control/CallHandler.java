@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.control.catalog.CatalogAcceptor;
@@ -13,6 +14,7 @@ import io.viewstamp.server.control.catalog.KeyExporter;
 import io.viewstamp.server.control.catalog.OutdatedCatalogGuard;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
+import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.DeclareLost;
 import io.viewstamp.server.control.rpc.ControlProto.DigestLog;
@@ -84,6 +86,7 @@ final class CallHandler {
             }
             case DESCRIBE_GROUP_ID ->
                 exporter.describeCopy(call.getDescribeGroupId()).thenApply(reply::setGroupInfo);
+            case ESTIMATE_GROUP_ID -> estimateGroup(call.getEstimateGroupId()).thenApply(reply::setGroupInfo);
             case DIGEST_LOG -> digestLog(call.getDigestLog()).thenApply(reply::setLogDigest);
             case DECLARE_LOST -> declareLost(call.getDeclareLost()).thenApply(reply::setDone);
             case TRANSFER_PRIMARY -> {
@@ -101,6 +104,22 @@ final class CallHandler {
                         group -> Futures.awaitCallback(done ->
                                 dataPlane.declareLost(group.getGroupId(), group.getEpoch(), request.getNode(), done)))
                 .thenApply(_ -> Empty.getDefaultInstance());
+    }
+
+    private CompletableFuture<NamespaceInfo> estimateGroup(long groupId) {
+        CompletableFuture<NamespaceInfo> reply = new CompletableFuture<>();
+        dataPlane.computeMaxSuccessorDelay(groupId, delayMillis -> {
+            if (delayMillis == null) {
+                reply.completeExceptionally(new ControlException(
+                        FailureCode.UNAVAILABLE,
+                        "node " + context.identity().name() + " has no loaded replica of group " + groupId));
+            } else {
+                reply.complete(NamespaceInfo.newBuilder()
+                        .setSuccessorDelayMillis(delayMillis)
+                        .build());
+            }
+        });
+        return reply;
     }
 
     private CompletableFuture<DigestLogReply> digestLog(DigestLog request) {

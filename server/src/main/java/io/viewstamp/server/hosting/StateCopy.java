@@ -31,6 +31,22 @@ final class StateCopy {
         }));
     }
 
+    /** Needs no copy. Called on the group's loop, as is {@code callback}, with null after a failure. */
+    static void computeMaxSuccessorDelay(HostedGroup group, Consumer<@Nullable Long> callback) {
+        group.callReplica(replica -> group.callService(service -> {
+            Map<Long, byte[]> commands = replica.getUncommittedCommands();
+            service.runAfterApplied(() -> {
+                Long delayMillis = null;
+                try {
+                    delayMillis = service.computeMaxSuccessorDelayMillis(commands.values());
+                } catch (RuntimeException e) {
+                    LOG.error("Cannot read the uncommitted entries of group {}", group.getGroupId(), e);
+                }
+                callback.accept(delayMillis);
+            });
+        }));
+    }
+
     private static @Nullable GroupService build(HostedGroup group, Snapshot snapshot, Map<Long, byte[]> commands) {
         try {
             ChunkQueue content = new ChunkQueue();

@@ -16,7 +16,6 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.server.budget.ResourceLimits;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -390,7 +389,6 @@ class DisasterRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("The deletion of a lost namespace needs memory for a copy of a survivor with uncommitted entries")
     void lostNamespaceIsDeletedWithoutMemoryForACopy() {
         ScriptedCluster cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
         cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));

@@ -20,11 +20,13 @@ import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +154,35 @@ class LockReplacementTest {
         assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"280000, 300000, false", "900000, 900000, true"})
+    void recoveredCatalogKeepsTheDelayOfALostActivation(long delayMillis, long expectedMillis, boolean isMoved) {
+        cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
+        restoreEmptyBackup(delayMillis, isMoved ? "n3" : "n4", "n5", "n6");
+        if (isMoved) {
+            cluster.run("n1", Requests.move("orders", "n4", "n5", "n6"));
+        }
+        cluster.runForMillis(10_000);
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        cluster.run("n1", Requests.forceRecovery("_catalog"));
+        List.of("n4", "n5", "n6").forEach(node -> cluster.getNode(node).restartEmpty());
+        cluster.runForMillis(10_000);
+        // The new catalog may have had its majority on those nodes.
+        cluster.await(cluster.sendAdmin("n1", Requests.forceRecovery("_catalog")));
+
+        long groupId =
+                cluster.run("n1", Requests.forceRecovery("orders")).getRoute().getGroupId();
+
+        // Simulated clocks drift by up to 2%.
+        cluster.runForMillis(expectedMillis * 97 / 100);
+        assertThat(tryLock(groupId, "truck/%x"))
+                .as("a second holder within the delay")
+                .isFalse();
+        cluster.runForMillis(expectedMillis / 10);
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+    }
+
     private void loseAllMembersDuringGrantDelay() {
         cluster = NamespaceLifecycleTest.startWithCatalogOnFirstNodes();
         restoreEmptyBackup(TTL_MILLIS, "n4", "n5", "n6");
@@ -189,6 +220,19 @@ class LockReplacementTest {
     void deletionWaitsForALockInTheUncommittedLogOfItsSurvivor() {
         assertThat(tryLock(createNamespaceApartFromCatalog(), "truck/%x")).isTrue();
         restartPrimaryAsOnlySurvivor();
+
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
+    }
+
+    @Test
+    void deletionWaitsForAnUncommittedLockOfASurvivorWithoutMemoryForACopy() {
+        long groupId = createNamespaceApartFromCatalog();
+        IntStream.range(0, 20).forEach(index -> cluster.put(groupId, "key" + index, "v".repeat(100_000)));
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+        List.of("n4", "n5", "n6")
+                .forEach(node -> cluster.getNode(node).setLimits(new ResourceLimits(4 << 20, 1 << 24, 1 << 24, 1000)));
+        restartPrimaryAsOnlySurvivor();
+        cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.QUOTA_EXCEEDED);
 
         assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
     }

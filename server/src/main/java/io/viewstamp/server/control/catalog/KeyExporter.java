@@ -110,7 +110,7 @@ public final class KeyExporter {
         if (shortage != null) {
             throw new ControlException(
                     FailureCode.QUOTA_EXCEEDED,
-                    "a deletion or forced recovery cannot copy the surviving replica: " + shortage
+                    "a forced recovery cannot copy the surviving replica: " + shortage
                             + "; delete keys of other namespaces, or restart the node with a larger -Xmx");
         }
         Export export = new Export(request.getGroupId());

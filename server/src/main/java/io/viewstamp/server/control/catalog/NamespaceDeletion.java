@@ -133,7 +133,7 @@ final class NamespaceDeletion {
         return SurvivingLogs.rankNodes(context.rpc(), replicas)
                 .thenCompose(nodes -> nodes.isEmpty()
                         ? completedFuture(NamespaceInfo.getDefaultInstance())
-                        : SurvivingLogs.describeLog(
+                        : SurvivingLogs.describeOrEstimateLog(
                                 context, nodes.getFirst(), Objects.requireNonNull(replicas.get(nodes.getFirst()))))
                 .thenApply(best -> {
                     NamespaceInfo.Builder info = best.toBuilder();

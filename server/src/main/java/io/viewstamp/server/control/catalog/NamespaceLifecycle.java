@@ -352,14 +352,14 @@ final class NamespaceLifecycle {
         NamespaceRecord.Builder update = entry.record().hasActive()
                 ? RequestHistory.addReplacement(entry.record()).setUnsealedRevisionLimit(startRevision)
                 : entry.record().toBuilder();
-        return publishGrantDelay(pending.getGroupId(), grantDelayMillis)
+        return publishGrantDelay(pending.getGroupId(), Math.max(grantDelayMillis, lockDelayMillis))
                 .thenCompose(_ -> store.update(entry, update.clearPending().setActive(active)))
                 .thenCompose(this::finishActivation);
     }
 
-    /** If this catalog is lost before the activation, its successor knows a longer delay than the default only by gossip. */
+    /** If this catalog is lost, its successor knows a delay above the minimum of {@link #limitGrantDelay} only by gossip. */
     private CompletableFuture<?> publishGrantDelay(long groupId, long grantDelayMillis) {
-        if (grantDelayMillis <= getInheritedGrantDelayMillis(groupId)) {
+        if (grantDelayMillis <= Limits.MAX_CANDIDATE_TTL_MILLIS) {
             return Futures.completeEmpty();
         }
         context.directory().setActivationDelayMillis(groupId, grantDelayMillis);

@@ -77,6 +77,24 @@ final class SurvivingLogs {
                 });
     }
 
+    /**
+     * As {@link #describeLog}, for a deletion. Without memory for a copy, the successor delay is an upper bound, and the revision is
+     * the committed one, which {@link ForcedRecovery#LOST_REVISION_MARGIN} raises above the uncommitted entries.
+     */
+    static CompletableFuture<NamespaceInfo> describeOrEstimateLog(
+            ControlContext context, String node, ReplicaState replica) {
+        return Futures.recover(describeLog(context, node, replica), failure -> {
+            if (failure.getCode() != FailureCode.QUOTA_EXCEEDED) {
+                throw failure;
+            }
+            return context.rpc()
+                    .call(node, Call.newBuilder().setEstimateGroupId(replica.getGroupId()), COPY_TIMEOUT_MILLIS)
+                    .thenApply(reply -> replica.getInfo().toBuilder()
+                            .mergeFrom(reply.getGroupInfo())
+                            .build());
+        });
+    }
+
     /** Uses only the proofs that follow from the logs' positions. */
     static List<String> rankNodes(Map<String, ReplicaState> replicasByNode) {
         return rankNodes(replicasByNode, Set.of());
