@@ -24,7 +24,7 @@ not wait for the client. The simulator has to run the same code.
   then hide the serving primary forever. After 1 s of searching, a member that names itself primary is accepted.
 - **A slow watcher is handled like a failover:** cancel at 4 MiB, reopen by revision. Not reading the socket would also
   stall the renewals on that connection.
-- **The client does not reassemble a revision.** dcaa7d3 removed that code and `revisionThatAFailoverSplitsIsDeliveredOnce`.
+- **The client does not reassemble a revision.** dcaa7d3 removed that code, and the test of a revision that a failover splits.
   A second reader accepted this: the test scripted responses that no node has ever sent, and the state machine's `WatchTest`
   checks that the size limits of a catch-up and of a live response end at a revision.
 

@@ -70,7 +70,7 @@ seeds). `ResourceFailureTest` and `AddressChangeTest` run node processes.
 | A rejected retry hides that the first attempt committed | `WriteTest.timeoutAfterAnUnansweredAttemptIsUnknownEvenIfTheRetryWasRejected` |
 | A cached success extends a leadership | `client.ElectionTest.retriedRenewalCountsFromItsFirstSend`, `cachedGrantOfAnExpiredSessionIsNeverReported` |
 | Nobody replaces a quickly restarted primary | `ViewChangeTest.restartedPrimaryStartsAViewChangeEvenIfNobodySuspectsIt` |
-| A member stays alone in a later view | `ViewChangeTest.memberAloneInALaterViewPullsTheOthersIn` |
+| A member stays alone in a later view | `ViewChangeTest.memberAloneInALaterViewRaisesTheViewOfTheOthers` |
 | An idle group leaves a member behind | `NormalOperationTest.wakesAMemberThatMissedAViewChangeAndTheLastCommit` |
 | Torn log tails on all members count as losses | `DataFailureTest.powerLossThatTearsEveryLogLosesNothing`; `StorageCrashTest.keepsDurableWritesAfterACrashAtEveryOperation` |
 | New members restart without any state of their epoch | `ReconfigurationTest.newMembersThatRebootWithoutTheEpochsStateFetchItFromThePreviousOnes` |

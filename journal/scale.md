@@ -80,9 +80,9 @@ A second reader compared each with its earlier form, and found five less strict.
 
 | Test | Verdict |
 |---|---|
-| `RoutingTest.silentPrimaryIsReplacedSoonAfterTheViewChange` | **Less strict:** it allowed 7 probes in 51 ms, where it had allowed 7 in 201 ms. It now allows 2. The 63 ms in place of 60 stay, as a round is a quarter of the silence timeout; `CongestionTest` allows no delay after a held probe. |
-| `RoutingTest.slowPrimaryCausesProbesOnlyUntilItsDelayIsKnown` | **Less strict:** the slow answer took twice as long, but the wait without probes after it did not, and the third member was checked 650 ms before its first probe. The wait is 4/3 of the answer's again, and the check is 1 ms before the probe is due. |
-| `RoutingTest.silenceTimeoutStaysRaisedWhileAnswersAreSlow`, `failureOfANodeIsRememberedForOtherNamespaces` | As strict: each delay is on the same side of the new timeout as before. |
+| The predecessor of `RoutingTest.silentPrimaryIsLeftAfterAnUnansweredPing` | **Less strict:** it allowed 7 probes in 51 ms, where it had allowed 7 in 201 ms. It now allows 2. The 63 ms in place of 60 stay, as a round is a quarter of the silence timeout; `CongestionTest` allows no delay after a held probe. |
+| `RoutingTest`'s case of the probes for a slow primary, which e04ab5dc removed | **Less strict:** the slow answer took twice as long, but the wait without probes after it did not, and the third member was checked 650 ms before its first probe. The wait is 4/3 of the answer's again, and the check is 1 ms before the probe is due. |
+| The predecessor of `RoutingTest.pausesCauseDuplicatesOnlyUntilTheirLengthIsKnown`, and `failureOfANodeIsRememberedForOtherNamespaces` | As strict: each delay is on the same side of the new timeout as before. |
 | `ElectionTest.retriedRenewalCountsFromItsFirstSend`, `grantAfterTheDeadlineWaitsForARenewal` | **Less strict:** the checks of the leadership were unchanged, but any number of requests on replaced connections was discarded unchecked. Both now list them. |
 | `ShardSetTest.shardLostAtTheDeadlineReturnsOnlyWithANewToken` | **Less strict** in the same way, and it allowed the resignation 1 s more, which the client does not need. It is due at the deadline again. |
 

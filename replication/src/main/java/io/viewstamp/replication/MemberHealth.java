@@ -30,9 +30,12 @@ final class MemberHealth {
         if (member.equals(host.getNodeName())) {
             return true;
         }
+        return host.isReachable(member) && !isRecovering(member);
+    }
+
+    boolean isRecovering(String member) {
         Long pollMillis = lastPollMillis.get(member);
-        return host.isReachable(member)
-                && (pollMillis == null || clock.getMillisSince(pollMillis) >= Timeouts.RECOVERING_HINT_MILLIS);
+        return pollMillis != null && clock.getMillisSince(pollMillis) < Timeouts.RECOVERING_HINT_MILLIS;
     }
 
     /**

@@ -36,6 +36,9 @@ public interface Replica {
     /** Returns true if this is the primary, and {@code backup} has acknowledged every committed entry. */
     boolean hasCommittedEntries(String backup);
 
+    /** Returns true if another {@code member} has recently sent a recovery poll. A hint that is valid in any role. */
+    boolean isMemberRecovering(String member);
+
     /**
      * Appends a command; may be called from within {@link ReplicaHost#execute}, {@link ReplicaHost#onServingChanged}
      * and a confirmed action.

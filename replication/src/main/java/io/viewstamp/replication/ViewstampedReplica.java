@@ -224,6 +224,11 @@ public final class ViewstampedReplica implements Replica {
     }
 
     @Override
+    public boolean isMemberRecovering(String member) {
+        return context.health.isRecovering(member);
+    }
+
+    @Override
     public long submit(byte[] command) {
         if (!LogEntries.isCommand(command)) {
             throw new IllegalArgumentException("a command must not be empty or start with a zero byte");

@@ -133,6 +133,22 @@ class LocalStorageTest implements StorageListener {
     }
 
     @Test
+    void deletesSpareSegmentsBeyondTheRetainedCountOnceTheLogShrinks() throws IOException {
+        try (Storage storage = openStorage("a", false).storage()) {
+            GroupStorage group = storage.openGroup(1, tasks::add);
+            group.rewrite(METADATA, 0, List.of(new byte[40 * SEGMENT_SIZE_BYTES]), 0);
+            runTasks();
+            assertThat(listFiles(dataPath, "wal-")).hasSizeGreaterThan(40);
+
+            group.rewrite(METADATA, 0, List.of(), 0);
+            runTasks();
+
+            assertThat(listFiles(dataPath, "wal-"))
+                    .hasSizeLessThanOrEqualTo(1 + createOptions("a", false).retainedSegmentCount());
+        }
+    }
+
+    @Test
     void transfersACheckpointThatBecomesObsoleteMeanwhile() throws IOException {
         byte[] content = createBytes(100_000);
         try (Storage storage = openStorage("a", false).storage()) {

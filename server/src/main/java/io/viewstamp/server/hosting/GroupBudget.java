@@ -119,6 +119,7 @@ final class GroupBudget {
         long stateBytes = service == null ? estimateUnloadedState(checkpoints, loader) : service.getStateBytes();
         long historyBytes = service == null ? 0 : service.getHistoryBytes();
         entryFilter.tick(stateBytes, loader != null, group.getNanoTime());
+        transfers.removeUnreachableNodes(group::isReachable, group.getNanoTime());
 
         // A restart passes through every state since the checkpoint, so the memory of the largest is not free yet.
         peakBytes = service == null ? 0 : Math.max(peakBytes, stateBytes + historyBytes);

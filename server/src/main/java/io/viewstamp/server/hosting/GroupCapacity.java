@@ -131,11 +131,12 @@ final class GroupCapacity {
                 && (member.equals(group.getNodeName()) || group.getReplica().hasCommittedEntries(member));
     }
 
-    /** Returns true if a majority without this node is reachable and has room for the log. Valid in any role. */
+    /** Returns true if a majority without this node is reachable, is not recovering, and has room for the log. Valid in any role. */
     boolean hasQuorumOfOtherMembers() {
         List<String> names = group.getReplica().getConfiguration().members();
         long followingCount = names.stream()
-                .filter(name -> !name.equals(group.getNodeName()))
+                .filter(name ->
+                        !name.equals(group.getNodeName()) && !group.getReplica().isMemberRecovering(name))
                 .map(ledger::getMember)
                 .filter(member -> member.canFollowLog()
                         && !member.getReport().getPressure().getRefusesEntries())

@@ -1,0 +1,103 @@
+package io.viewstamp.simulator.failures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.server.budget.DiskSpace;
+import io.viewstamp.simulator.control.ScriptedNode;
+import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups whose quorum needs a member that is short of disk space. */
+class FullDiskQuorumTest extends ScriptedFailureTest {
+    private static final String VALUE = "x".repeat(1500);
+
+    /** Takes {@code backup} beyond the limit of {@code disk_bytes}, so that it refuses committed entries. */
+    private void exceedDiskLimit(ScriptedNode backup) {
+        backup.setDiskSpace(new DiskSpace(1L << 30, 50 << 20));
+        cluster.runForMillis(1000);
+        long sessionId = client.openSession().getId();
+        client.startCalls(500, 20, index -> putEphemeralKey(sessionId, "key" + index))
+                .forEach(client::await);
+        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList())
+                .anyMatch(member -> member.getCommitNumber() < 400);
+    }
+
+    private CompletableFuture<CommandResult> putEphemeralKey(long sessionId, String key) {
+        return client.namespace
+                .getRaw()
+                .execute(Command.newBuilder()
+                        .setPut(PutRequest.newBuilder()
+                                .setKey(ByteString.copyFromUtf8(key))
+                                .setValue(ByteString.copyFromUtf8(VALUE))
+                                .setSessionId(sessionId))
+                        .build());
+    }
+
+    private void assertDeletionSucceeds() {
+        assertThatCode(() -> client.await(client.namespace.deleteAsync(KeyRange.prefix("key"))))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laggingBackupCatchesUpWhileAWipedMemberRecovers(boolean isPrimary) {
+        startCluster(createOptions(NamespaceOptions.DEFAULT, 2 << 20, 256 << 10, 16_384));
+        IntStream.range(0, 20).forEach(index -> client.put("large" + index, VALUE.repeat(400)));
+        ScriptedNode laggingBackup = cluster.getNode(backups.getFirst());
+        exceedDiskLimit(laggingBackup);
+
+        // Otherwise the backup can fetch its short suffix while the wiped member is unreachable.
+        laggingBackup.pause(1000);
+        cluster.getNode(isPrimary ? primary : backups.getLast()).restartEmpty();
+        cluster.runForMillis(10_000);
+
+        assertDeletionSucceeds();
+        assertThat(cluster.getStatus(primary, ScriptedClient.NAMESPACE).getMembersList())
+                .anyMatch(member -> member.getStatus().equals("recovering"));
+    }
+
+    private void fillDisksWithLog() {
+        startCluster();
+        long sessionId = client.openSession().getId();
+        for (String name : cluster.getNodeNames()) {
+            ScriptedNode node = cluster.getNode(name);
+            long capacityBytes = node.disk.getUsedBytes() + (1 << 20);
+            node.disk.setCapacityBytes(capacityBytes);
+            node.setDiskProbe(() -> new DiskSpace(1L << 30, capacityBytes - node.disk.getUsedBytes()));
+        }
+        client.startCalls(1500, 10, index -> putEphemeralKey(sessionId, "key" + index));
+        cluster.runForMillis(30_000);
+    }
+
+    @Test
+    @ExpectedFailure("No deletion can be stored once the log has filled the disks of a majority")
+    void deletionSucceedsAfterTheLogHasFilledTheDisks() {
+        fillDisksWithLog();
+
+        assertDeletionSucceeds();
+    }
+
+    @Test
+    void deletionSucceedsOnceTheFilledDisksHaveSpace() {
+        fillDisksWithLog();
+
+        for (String name : cluster.getNodeNames()) {
+            cluster.getNode(name).disk.setFull(false);
+            cluster.getNode(name).setDiskSpace(DiskSpace.UNLIMITED);
+        }
+        cluster.runForMillis(30_000);
+
+        assertDeletionSucceeds();
+    }
+}
