@@ -17,3 +17,4 @@ namespace now ends the shortage, also with 1.3 million small keys.
 **Cost.** That much more log. The allowance is finite, so other clients can use it up; it starts anew with another primary or a restart. If the log itself
 fills the disks of a majority, no deletion can be stored, and the operator must free space. The group then served again within 6 s.
 The allowance was [divided later](bug-deletion-allowance-is-exhausted.md).
+For disks that the log has filled, `FullDiskQuorumTest.deletionSucceedsAfterTheLogHasFilledTheDisks` is expected to fail, and `deletionSucceedsOnceTheFilledDisksHaveSpace` checks the remedy.
