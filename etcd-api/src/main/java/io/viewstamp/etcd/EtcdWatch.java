@@ -3,6 +3,7 @@ package io.viewstamp.etcd;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CompactedException;
 import io.viewstamp.client.NamespaceNotFoundException;
+import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
@@ -360,6 +361,10 @@ final class EtcdWatch {
             case NamespaceNotFoundException deletion ->
                 response.setCompactRevision(completeRevision + 1)
                         .setCancelReason(deletion.getFailure().getMessage());
+            // No member had the memory to resume the watch. The other watches of the stream continue.
+            case QuotaExceededException shortage ->
+                response.setCompactRevision(completeRevision + 1)
+                        .setCancelReason(shortage.getFailure().getMessage());
             default -> {
                 stream.failCall(error);
                 return;

@@ -1,6 +1,7 @@
 package io.viewstamp.etcd;
 
 import io.viewstamp.client.CompactedException;
+import io.viewstamp.client.QuotaExceededException;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.UnavailableException;
 import io.viewstamp.client.ViewstampException;
@@ -83,7 +84,9 @@ abstract class WaitingHandler<Q, R> extends CallHandler<Q, R> {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task checks whether it is still needed.
     private void retryOrFail(Throwable error) {
-        if (error instanceof UnavailableException || error instanceof CompactedException) {
+        if (error instanceof UnavailableException
+                || error instanceof CompactedException
+                || error instanceof QuotaExceededException) {
             keyspace.schedule(
                     () -> {
                         if (!isEnded()) {

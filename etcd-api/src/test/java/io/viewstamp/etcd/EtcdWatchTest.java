@@ -12,9 +12,11 @@ import io.viewstamp.client.Admin;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.StreamListener;
+import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;
@@ -40,6 +42,7 @@ class EtcdWatchTest {
     private final ResourceBudget budget = new ResourceBudget("buffer_bytes", "n1", 2_500_000);
     private final BufferBudget bufferBudget = new BufferBudget(budget);
     private final List<EtcdCall<Etcd.WatchResponse>> calls = new ArrayList<>();
+    private final List<StreamListener<WatchResponse>> listeners = new ArrayList<>();
     private long nowMillis;
     private int openingCount;
     private int silentOpeningNumber;
@@ -52,6 +55,19 @@ class EtcdWatchTest {
         assertThat(responses.stream().map(Etcd.WatchResponse::getCanceled))
                 .hasSize(WATCH_COUNT)
                 .containsOnly(isCancellationExpected);
+    }
+
+    @Test
+    void watchThatCannotResumeEndsWithoutItsStream() {
+        openStream(1)
+                .onRequest(Etcd.WatchRequest.newBuilder()
+                        .setCreate(Etcd.WatchCreateRequest.getDefaultInstance())
+                        .build());
+        tasksByMillis.remove(0L).forEach(Runnable::run);
+
+        listeners.getFirst().onError(ViewstampException.of(FailureCode.QUOTA_EXCEEDED, "memory_bytes"));
+
+        assertThat(responses.stream().map(Etcd.WatchResponse::getCanceled)).containsExactly(true);
     }
 
     @Test
@@ -130,6 +146,7 @@ class EtcdWatchTest {
 
     private CompletableFuture<Watch> openWatch(
             WatchRequest request, StreamListener<WatchResponse> listener, int fragmentCount) {
+        listeners.add(listener);
         AtomicBoolean isClosed = new AtomicBoolean();
         // A request without puts only pins the history.
         if (!request.getExcludePuts() && ++openingCount != silentOpeningNumber) {

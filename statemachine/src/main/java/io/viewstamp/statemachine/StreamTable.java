@@ -12,11 +12,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The open streams of a primary: their lifetimes, and the scheduling of those that are behind. */
 final class StreamTable {
     private static final int MAX_STREAM_COUNT = 262_144;
+
+    /** Resumptions are retried during a shortage of memory, and fail once it has lasted this long. */
+    private static final int RESUMPTION_TIMEOUT_SECONDS = 60;
+
+    /** A longer interval between two refusals starts a new shortage. Clients retry more often. */
+    private static final long MAX_REFUSAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ServiceContext context;
     private final NamespaceState state;
@@ -34,6 +41,11 @@ final class StreamTable {
     private final TimeSlicer<ResponseStream> catchUpSlicer;
     private int streamCount;
     private long requestBytes;
+
+    // Of the consecutive refusals of resumptions.
+    private boolean isRefusingResumptions;
+    private long firstRefusalNanos;
+    private long lastRefusalNanos;
 
     StreamTable(ServiceContext context, NamespaceOptions options, NamespaceState state, HistoryPins pins) {
         this.context = context;
@@ -63,6 +75,9 @@ final class StreamTable {
         // A client reopens an established stream without a timeout.
         boolean isResumed = request.getTimeoutMillis() == 0;
         String shortage = request.hasWatchGrants() ? null : context.findStreamShortage(isResumed);
+        if (isResumed && !request.hasWatchGrants()) {
+            checkResumptionTimeout(shortage);
+        }
         if (shortage != null) {
             throw RequestException.newOverloaded(shortage);
         }
@@ -80,6 +95,21 @@ final class StreamTable {
         requestBytes += stream.requestBytes;
         context.setStreamUsage(streamCount, requestBytes);
         return stream;
+    }
+
+    /** An established stream has no deadline, so its client would retry after OVERLOADED forever. */
+    private void checkResumptionTimeout(@Nullable String shortage) {
+        long nowNanos = context.getNanoTime();
+        if (!isRefusingResumptions || nowNanos - lastRefusalNanos > MAX_REFUSAL_INTERVAL_NANOS) {
+            firstRefusalNanos = nowNanos;
+        }
+        lastRefusalNanos = nowNanos;
+        isRefusingResumptions = shortage != null;
+        if (shortage != null && nowNanos - firstRefusalNanos >= TimeUnit.SECONDS.toNanos(RESUMPTION_TIMEOUT_SECONDS)) {
+            throw new RequestException(
+                    FailureCode.QUOTA_EXCEEDED,
+                    shortage + "; no stream could resume within timeout_seconds=" + RESUMPTION_TIMEOUT_SECONDS);
+        }
     }
 
     @Nullable

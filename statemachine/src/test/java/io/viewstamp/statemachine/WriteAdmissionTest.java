@@ -19,7 +19,6 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -187,7 +186,6 @@ class WriteAdmissionTest {
     }
 
     @Test
-    @ExpectedFailure("a stream that finds no memory for its resumption waits without an error")
     void resumedWatchEndsOrContinuesDuringALastingShortage() {
         group.freeBytes = 0;
         FailureCode code = FailureCode.OVERLOADED;
@@ -197,6 +195,25 @@ class WriteAdmissionTest {
         }
 
         assertThat(code).isNotEqualTo(FailureCode.OVERLOADED);
+    }
+
+    @Test
+    void resumedWatchOutlastsRepeatedBriefShortages() {
+        group.freeBytes = 0;
+        for (int shortageIndex = 0; shortageIndex < 4; shortageIndex++) {
+            group.reserveBytes = 0;
+            for (int seconds = 0; seconds < 50; seconds++) {
+                assertThat(group.openStream(Requests.watch("a", "", 0)).getFailureCode())
+                        .isEqualTo(FailureCode.OVERLOADED);
+                group.advanceTime(1000);
+            }
+            group.reserveBytes = 1;
+            if (shortageIndex % 2 == 0) {
+                group.openStream(Requests.watch("a", "", 0));
+            } else {
+                group.advanceTime(20_000);
+            }
+        }
     }
 
     @Test
