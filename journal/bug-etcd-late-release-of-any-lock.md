@@ -27,8 +27,4 @@ It now attempts one before each PING. `commandThatWouldDeleteALaterAcquisitionHa
 **Cost.** The deletion of a leased key of no known form takes a further log entry, a read and a PING. A session takes 8 more bytes. During a delay, a native client's put
 with that session or of that key fails without effect. A release that conflicts in every attempt still fails after 7 s if its round trip exceeds 2 s.
 
-## Still open
-
-A plain Put of an existing key is no acquisition (`pendingReleaseKeepsAKeyThatAPlainPutHasOverwritten`, expected to fail). It cannot be one while
-`frequentWritesOfALockKeyHoldUpNoCall` holds: that test requires a release to succeed although such a put is acknowledged during each of its PINGs, and the primary cannot tell
-whether the client has given up since. A range deletion has no guard either (`ReacquisitionTest.lateRangeDeletionKeepsALaterAcquisition`, expected to fail).
+Later fixes cover [range deletions](bug-etcd-late-range-deletion.md) and, in part, a [plain Put](bug-etcd-late-release-after-plain-put.md).

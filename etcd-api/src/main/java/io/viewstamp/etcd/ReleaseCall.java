@@ -62,6 +62,9 @@ final class ReleaseCall {
     private int conflictCount;
     private long firstConflictNanos;
 
+    /** Of the conflict after which this call requests delays. Before it, the call may have waited for those of others. */
+    private long exemptionStartNanos;
+
     /** From the last FENCED failure. */
     private long lastConfirmationNumber;
 
@@ -96,6 +99,10 @@ final class ReleaseCall {
 
     /** The mutex of etcd's Go client unlocks by deleting its key. */
     CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(Etcd.DeleteRangeRequest request) {
+        if (!request.getRangeEnd().isEmpty()) {
+            return executeRelease(Command.newBuilder().setDeleteRange(NativeRequests.toDeleteRange(request)))
+                    .thenCompose(result -> createResponse(result.getDeleteRange(), result.getRevision()));
+        }
         if (!mayDeleteCandidate(request)) {
             return Futures.recoverFrom(
                     KeyCalls.deleteRange(keyspace, request),
@@ -247,6 +254,8 @@ final class ReleaseCall {
             firstConflictNanos = System.nanoTime();
         } else if (System.nanoTime() - firstConflictNanos > Keyspace.TIMEOUT.toNanos()) {
             throw CONFLICTS_TIMED_OUT.asRuntimeException();
+        } else if (conflictCount == CONFLICT_COUNT_BEFORE_DELAY) {
+            exemptionStartNanos = System.nanoTime();
         }
     }
 
@@ -363,12 +372,16 @@ final class ReleaseCall {
 
     /** Both limits predate the PING, so they cover only acquisitions that occurred while the client still waited. */
     private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command, long readRevision) {
-        command.setMaxAcquisitionRevision(readRevision).setMaxConfirmationNumber(lastConfirmationNumber);
+        command.setMaxAcquisitionRevision(readRevision)
+                .setMaxConfirmationNumber(lastConfirmationNumber)
+                .setCountsOverwrites(conflictCount == 0);
         return call.confirmNotCancelled().thenCompose(_ -> {
             if (conflictCount >= CONFLICT_COUNT_BEFORE_DELAY) {
                 // The duration of several attempts, so that it covers the next one.
-                long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstConflictNanos);
-                command.setAcquisitionDelayMillis(Math.clamp(elapsedMillis, 1, Integer.MAX_VALUE));
+                long nowNanos = System.nanoTime();
+                long delayNanos = Math.min(nowNanos - firstConflictNanos, 4 * (nowNanos - exemptionStartNanos));
+                command.setAcquisitionDelayMillis(
+                        Math.clamp(TimeUnit.NANOSECONDS.toMillis(delayNanos), 1, Integer.MAX_VALUE));
             }
             return attemptRelease(command);
         });

@@ -6,7 +6,9 @@ import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.PutRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -17,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 final class AcquisitionDelays {
     private static final int MAX_DELAY_MILLIS = 2000;
     private static final int MAX_TARGET_COUNT = 4096;
+    private static final int MAX_RANGE_COUNT = 512;
+    private static final int MAX_RANGE_BYTES = 256 * 1024;
 
     /** Has the form of a refusal by {@link GrantDelay}, after which a node repeats an etcd call. */
     static final Failure REFUSAL = Failure.newBuilder()
@@ -37,9 +41,12 @@ final class AcquisitionDelays {
         }
     }
 
+    private record RangeDelay(KeyRange range, int sizeBytes, long deadlineNanos) {}
+
     private final ServiceContext context;
     private final NamespaceState state;
     private final Map<Target, Long> deadlinesNanos = new HashMap<>();
+    private final List<RangeDelay> rangeDelays = new ArrayList<>();
     private long lastAdditionNanos;
 
     AcquisitionDelays(ServiceContext context, NamespaceState state) {
@@ -47,8 +54,21 @@ final class AcquisitionDelays {
         this.state = state;
     }
 
-    /** Returns false if no command is delayed. */
-    boolean isActive() {
+    /** Returns false if no put with {@code sessionId}, which is 0 for none, is delayed. */
+    boolean mayDelayPut(long sessionId) {
+        return (sessionId != 0 && isActive()) || hasRangeDelays();
+    }
+
+    private boolean hasRangeDelays() {
+        if (!rangeDelays.isEmpty()) {
+            long nowNanos = context.getNanoTime();
+            rangeDelays.removeIf(delay -> delay.deadlineNanos - nowNanos <= 0);
+        }
+        return !rangeDelays.isEmpty();
+    }
+
+    /** Returns false if no key or session has a delay. */
+    private boolean isActive() {
         if (!deadlinesNanos.isEmpty()
                 && context.getNanoTime() - lastAdditionNanos >= TimeUnit.MILLISECONDS.toNanos(MAX_DELAY_MILLIS)) {
             deadlinesNanos.clear();
@@ -77,14 +97,32 @@ final class AcquisitionDelays {
         });
     }
 
-    /** Includes the key's session, because that records a repeated acquisition for all its keys. */
+    /**
+     * Includes the key's session if its other keys may cause conflicts: it records a repeated acquisition for all its rewritten
+     * keys, and lasting conflicts may be due to evictions from {@link RecentKeyNumbers}.
+     */
     private void addDeletion(DeleteRangeRequest deletion, long deadlineNanos) {
         if (deletion.getRangeEnd().isEmpty()) {
             addDelay(Target.forKey(deletion.getKey()), deadlineNanos);
-            long sessionId = getSessionId(deletion.getKey());
-            if (sessionId != 0) {
-                addDelay(Target.forSession(sessionId), deadlineNanos);
+            byte[] record = state.keys.tree.get(deletion.getKey().toByteArray());
+            boolean isLongDelay =
+                    deadlineNanos - lastAdditionNanos >= TimeUnit.MILLISECONDS.toNanos(MAX_DELAY_MILLIS / 2);
+            if (record != null
+                    && Records.getSessionId(record) != 0
+                    && (isLongDelay || Records.getVersion(record) > 1)) {
+                addDelay(Target.forSession(Records.getSessionId(record)), deadlineNanos);
             }
+        } else {
+            addRangeDelay(deletion, deadlineNanos);
+        }
+    }
+
+    private void addRangeDelay(DeleteRangeRequest deletion, long deadlineNanos) {
+        KeyRange range = KeyRange.of(deletion.getKey(), deletion.getRangeEnd());
+        rangeDelays.removeIf(delay -> delay.deadlineNanos - deadlineNanos <= 0 && range.containsRange(delay.range));
+        int totalBytes = rangeDelays.stream().mapToInt(RangeDelay::sizeBytes).sum();
+        if (rangeDelays.size() < MAX_RANGE_COUNT && totalBytes < MAX_RANGE_BYTES) {
+            rangeDelays.add(new RangeDelay(range, deletion.getSerializedSize(), deadlineNanos));
         }
     }
 
@@ -99,16 +137,43 @@ final class AcquisitionDelays {
         return record == null ? 0 : Records.getSessionId(record);
     }
 
-    /** A command that requests a delay is exempt, or a transaction that deletes and puts would delay itself. */
+    /**
+     * A command that requests a delay is exempt, or a transaction that deletes and puts would delay itself.
+     *
+     * @throws RequestException with OVERLOADED, after which a native client retries, if a range deletion delays a command
+     *     without max_acquisition_revision
+     */
     boolean isCommandDelayed(Command command) {
+        if (hasRangeDelays() && command.getAcquisitionDelayMillis() == 0 && writesDelayedRange(command)) {
+            if (!command.hasMaxAcquisitionRevision()) {
+                throw RequestException.newOverloaded(REFUSAL.getMessage());
+            }
+            return true;
+        }
         if (!isActive() || command.getAcquisitionDelayMillis() != 0) {
             return false;
         }
         if (command.hasPut()) {
             PutRequest put = command.getPut();
-            return isPutDelayed(put) && (put.getReacquiresLock() || getSessionId(put.getKey()) != put.getSessionId());
+            return isPutDelayed(put)
+                    && (put.getReacquiresLock()
+                            || getSessionId(put.getKey()) != Transaction.resolveSessionId(state, put));
         }
         return WriteAdmission.containsOperation(command.getTxn(), operation -> isPutDelayed(operation.getPut()));
+    }
+
+    private boolean writesDelayedRange(Command command) {
+        return command.hasPut()
+                ? hasRangeDelay(command.getPut())
+                : WriteAdmission.containsOperation(
+                        command.getTxn(), operation -> operation.hasPut() && hasRangeDelay(operation.getPut()));
+    }
+
+    /** Includes a plain overwrite, which counts as an acquisition once its session acquires a key outside the range again. */
+    private boolean hasRangeDelay(PutRequest put) {
+        byte[] key = put.getKey().toByteArray();
+        return (put.getSessionId() != 0 || getSessionId(put.getKey()) != 0)
+                && rangeDelays.stream().anyMatch(delay -> delay.range.containsKey(key));
     }
 
     private boolean isPutDelayed(PutRequest put) {

@@ -3,17 +3,22 @@ package io.viewstamp.statemachine;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.DeleteRangeResponse;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The last acquisitions whose keys a command may delete. Any ephemeral key may be a lock. */
-record AcquisitionLimit(long maxRevision, long maxConfirmationNumber) {
-    static final AcquisitionLimit UNLIMITED = new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE);
+record AcquisitionLimit(long maxRevision, long maxConfirmationNumber, boolean countsOverwrites) {
+    static final AcquisitionLimit UNLIMITED = new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false);
 
     static AcquisitionLimit fromCommand(NamespaceState state, Command command) {
         return command.hasMaxAcquisitionRevision() && state.hasFeatureLevel(3)
-                ? new AcquisitionLimit(command.getMaxAcquisitionRevision(), command.getMaxConfirmationNumber())
+                ? new AcquisitionLimit(
+                        command.getMaxAcquisitionRevision(),
+                        command.getMaxConfirmationNumber(),
+                        command.getCountsOverwrites())
                 : UNLIMITED;
     }
 
@@ -27,22 +32,66 @@ record AcquisitionLimit(long maxRevision, long maxConfirmationNumber) {
         return maxRevision == Long.MAX_VALUE;
     }
 
-    /** As {@link #checkKey}. The deletion of a range has no limit. */
-    void checkDeletion(NamespaceState state, DeleteRangeRequest deletion) {
-        if (!isUnlimited() && deletion.getRangeEnd().isEmpty()) {
-            checkKey(state, deletion.getKey());
+    /** Returns a task that checks all keys of {@code request}, as {@link #checkKey} does, before it deletes the first. */
+    ResumableTask<DeleteRangeResponse> startDeletion(
+            NamespaceState state, DeleteRangeRequest request, ResponseLimit responseLimit) {
+        RangeDeletion deletion = new RangeDeletion(state.keys, request, responseLimit);
+        if (isUnlimited()
+                || (state.keys.getEphemeralKeyCount() == 0
+                        && state.sessions.detachmentRevisions.getEntryCount() == 0)) {
+            return deletion;
+        }
+        if (request.getRangeEnd().isEmpty()) {
+            checkKey(state, request.getKey());
+            return deletion;
+        }
+        return new ResumableTask<>() {
+            private KeyTree.@Nullable Cursor uncheckedRecords =
+                    state.keys.tree.openCursor(KeyRange.of(request.getKey(), request.getRangeEnd()), false);
+
+            @Override
+            public @Nullable DeleteRangeResponse advance(WorkBudget budget) {
+                while (uncheckedRecords != null) {
+                    if (budget.isExhausted()) {
+                        return null;
+                    }
+                    byte[] record = uncheckedRecords.pollRecord();
+                    if (record == null) {
+                        uncheckedRecords = null;
+                    } else {
+                        budget.chargeRecord(Records.getKeyEnd(record));
+                        checkRecord(state, record);
+                    }
+                }
+                return deletion.advance(budget);
+            }
+        };
+    }
+
+    /** @throws RequestException if {@code key} may have been acquired, or detached from its session, after this limit */
+    void checkKey(NamespaceState state, ByteString key) {
+        byte[] record = state.keys.tree.get(key.toByteArray());
+        if (record != null) {
+            checkRecord(state, record);
         }
     }
 
-    /** @throws RequestException if {@code key} is ephemeral and may have been acquired after this limit */
-    void checkKey(NamespaceState state, ByteString key) {
-        byte[] record = state.keys.tree.get(key.toByteArray());
-        Session session = record == null ? null : state.sessions.findSession(Records.getSessionId(record), 0);
-        if (record != null
-                && session != null
-                && (Transaction.computeAcquisitionRevision(state, record) > maxRevision
-                        || (session.confirmationNumber > maxConfirmationNumber
-                                && (computeKeyBits(key) & ~session.confirmedKeyBits) == 0))) {
+    private boolean isExceededBy(NamespaceState state, byte[] record) {
+        ByteString key = Records.getKey(record);
+        long modRevision = Records.getModRevision(record);
+        Session session = state.sessions.findSession(Records.getSessionId(record), 0);
+        if (session == null) {
+            long minRevision = Math.max(maxRevision, Records.getCreateRevision(record));
+            return modRevision > minRevision && state.sessions.detachmentRevisions.getUpperBound(key) > minRevision;
+        }
+        return (countsOverwrites ? modRevision : Transaction.computeAcquisitionRevision(state, record)) > maxRevision
+                || (session.confirmationNumber > maxConfirmationNumber
+                        && (computeKeyBits(key) & ~session.confirmedKeyBits) == 0
+                        && state.sessions.keyConfirmationNumbers.getUpperBound(key) > maxConfirmationNumber);
+    }
+
+    private void checkRecord(NamespaceState state, byte[] record) {
+        if (isExceededBy(state, record)) {
             throw new RequestException(Failure.newBuilder()
                     .setCode(FailureCode.FENCED)
                     .setMessage("the command deletes a lock that was acquired after max_acquisition_revision="

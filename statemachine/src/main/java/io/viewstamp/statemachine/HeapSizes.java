@@ -18,6 +18,9 @@ final class HeapSizes {
     /** The objects of one comparison or operation of a transaction. */
     static final int PARSED_OPERATION_BYTES = 128;
 
+    /** An entry of {@link RecentKeyNumbers}. */
+    static final int RECENT_KEY_BYTES = 80;
+
     static final int CLIENT_BYTES = 320;
     private static final int ARRAY_HEADER_BYTES = 16;
     private static final int TREE_SLOT_BYTES = 16;
@@ -34,6 +37,8 @@ final class HeapSizes {
     static long estimateState(NamespaceState state) {
         return state.keys.getHeapBytes()
                 + (long) state.sessions.getSessions().size() * SESSION_BYTES
+                + (long) state.sessions.keyConfirmationNumbers.getEntryCount() * RECENT_KEY_BYTES
+                + (long) state.sessions.detachmentRevisions.getEntryCount() * RECENT_KEY_BYTES
                 + estimateElections(
                         state.elections.getStoredBytes(),
                         state.elections.getElectionCount(),

@@ -375,10 +375,8 @@ final class NamespaceState {
                 result.setPut(Transaction.putKey(this, command.getPut(), false, new ResponseLimit(settings), budget));
             case DELETE_RANGE ->
                 advanceTask(
-                        () -> {
-                            AcquisitionLimit.fromCommand(this, command).checkDeletion(this, command.getDeleteRange());
-                            return new RangeDeletion(keys, command.getDeleteRange(), new ResponseLimit(settings));
-                        },
+                        () -> AcquisitionLimit.fromCommand(this, command)
+                                .startDeletion(this, command.getDeleteRange(), new ResponseLimit(settings)),
                         result::setDeleteRange);
             case TXN ->
                 advanceTask(

@@ -105,7 +105,7 @@ final class Primary {
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported();
         if (decoded instanceof ClientRequest.Put put
-                && (put.write().sessionId() == 0 || !acquisitionDelays.isActive())
+                && !acquisitionDelays.mayDelayPut(put.write().sessionId())
                 && admission.hasRoomForKey(put.write())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);

@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.format.LateSessions;
+import io.viewstamp.statemachine.format.RecentKeyNumbersState;
 import io.viewstamp.statemachine.format.SessionState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -35,6 +36,12 @@ final class SessionTable {
 
     /** From feature level 3: the highest {@link Session#confirmationNumber} so far. */
     long lastConfirmationNumber;
+
+    /** From feature level 3: by key, the last {@link Session#confirmationNumber} that a put of it has taken. */
+    final RecentKeyNumbers keyConfirmationNumbers = new RecentKeyNumbers();
+
+    /** From feature level 3: by key, the last revision at which a put made it persistent. */
+    final RecentKeyNumbers detachmentRevisions = new RecentKeyNumbers();
 
     /** The open sessions that {@link GrantDelay#recordEarlierLocks} has found. */
     final LongSet earlierLockSessionIds = new LongOpenHashSet(0);
@@ -169,7 +176,16 @@ final class SessionTable {
         Arrays.setAll(confirmationNumbers, index -> captured[index].confirmationNumber);
         long[] confirmedKeyBits = new long[captured.length];
         Arrays.setAll(confirmedKeyBits, index -> captured[index].confirmedKeyBits);
+        RecentKeyNumbersState confirmations = keyConfirmationNumbers.captureState();
+        RecentKeyNumbersState detachments = detachmentRevisions.captureState();
         return header -> {
+            // Snapshots below feature level 3 must lack both fields.
+            if (confirmations.getNumbersCount() > 0) {
+                header.setConfirmationNumbers(confirmations);
+            }
+            if (detachments.getNumbersCount() > 0) {
+                header.setDetachmentRevisions(detachments);
+            }
             header.setNextSessionId(capturedNextId)
                     .setMaxLockTtlMillis(capturedLockTtlMillis)
                     .setLastConfirmationNumber(capturedConfirmationNumber)
@@ -193,6 +209,8 @@ final class SessionTable {
         nextSessionId = header.getNextSessionId();
         maxLockTtlMillis = header.getMaxLockTtlMillis();
         lastConfirmationNumber = header.getLastConfirmationNumber();
+        keyConfirmationNumbers.restoreState(header.getConfirmationNumbers());
+        detachmentRevisions.restoreState(header.getDetachmentRevisions());
         areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
 import io.viewstamp.statemachine.format.ManagedSetState;
+import io.viewstamp.statemachine.format.RecentKeyNumbersState;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
 import io.viewstamp.statemachine.format.WorkerState;
@@ -39,6 +40,9 @@ final class SnapshotMeter {
                 addElections(sumEntryBytes(election.getName(), listValues(election.getCandidatesList())), 1, 0);
             }
             case SnapshotHeader.SHARD_SETS_FIELD_NUMBER -> addShardSet(ShardSetState.parseFrom(element));
+            case SnapshotHeader.CONFIRMATION_NUMBERS_FIELD_NUMBER, SnapshotHeader.DETACHMENT_REVISIONS_FIELD_NUMBER ->
+                addBytes(
+                        (long) RecentKeyNumbersState.parseFrom(element).getNumbersCount() * HeapSizes.RECENT_KEY_BYTES);
             default -> addBytes(element.size());
         }
     }

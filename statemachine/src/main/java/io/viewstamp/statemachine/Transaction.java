@@ -135,10 +135,10 @@ final class Transaction implements ResumableTask<TxnResponse> {
             return switch (next.getBodyCase()) {
                 case RANGE -> new RangeRead(reader, next.getRange(), limit).mapResult(result::setRange);
                 case PUT -> budget -> result.setPut(putKey(state, next.getPut(), isConditional, limit, budget));
-                case DELETE_RANGE -> {
-                    acquisitionLimit.checkDeletion(state, next.getDeleteRange());
-                    yield new RangeDeletion(state.keys, next.getDeleteRange(), limit).mapResult(result::setDeleteRange);
-                }
+                case DELETE_RANGE ->
+                    acquisitionLimit
+                            .startDeletion(state, next.getDeleteRange(), limit)
+                            .mapResult(result::setDeleteRange);
                 case TXN -> nestedBranches.remove().mapResult(result::setTxn);
                 case BODY_NOT_SET -> throw new IllegalStateException("a logged operation has no known body");
             };
@@ -174,11 +174,14 @@ final class Transaction implements ResumableTask<TxnResponse> {
     /** A change of a key's session is an acquisition, because the previous session keeps the record of the earlier ones. */
     static void recordRewrite(
             NamespaceState state, byte @Nullable [] previous, long sessionId, boolean reacquiresLock) {
-        if (previous != null
-                && sessionId != 0
-                && (reacquiresLock || Records.getSessionId(previous) != sessionId)
-                && state.hasFeatureLevel(3)) {
+        if (previous == null || !state.hasFeatureLevel(3)) {
+            return;
+        }
+        boolean changesSession = Records.getSessionId(previous) != sessionId;
+        if (sessionId != 0 && (reacquiresLock || changesSession)) {
             state.sessions.getSession(sessionId, 0).reacquisitionRevision = state.keys.getRevision() + 1;
+        } else if (changesSession) {
+            state.sessions.detachmentRevisions.recordNumber(Records.getKey(previous), state.keys.getRevision() + 1);
         }
     }
 
@@ -231,6 +234,7 @@ final class Transaction implements ResumableTask<TxnResponse> {
         if (Records.getModRevision(record) <= state.keys.getRevision()) {
             session.confirmationNumber = ++state.sessions.lastConfirmationNumber;
             session.confirmedKeyBits |= AcquisitionLimit.computeKeyBits(key);
+            state.sessions.keyConfirmationNumbers.recordNumber(key, session.confirmationNumber);
         } else if (Records.getCreateRevision(record) <= state.keys.getRevision()) {
             session.reacquisitionRevision = Records.getModRevision(record);
         }

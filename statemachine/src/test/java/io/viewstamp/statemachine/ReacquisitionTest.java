@@ -185,7 +185,6 @@ class ReacquisitionTest {
     }
 
     @Test
-    @ExpectedFailure("unexecuted etcd puts of several keys of one lease delay the deletions of all these keys")
     void unexecutedPutDoesNotFenceAKeyOfAnEarlierOne() {
         TestGroup group = TestGroup.createActive();
         long sessionId = group.openSession(60_000);
@@ -200,7 +199,6 @@ class ReacquisitionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @ExpectedFailure("a late etcd range deletion deletes a lock that was acquired since")
     void lateRangeDeletionKeepsALaterAcquisition(boolean usesTransaction) {
         TestGroup group = TestGroup.createActive();
         long sessionId = group.openSession(60_000);
@@ -215,7 +213,6 @@ class ReacquisitionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @ExpectedFailure("a late etcd release deletes a key that was detached from its lease since")
     void lateReleaseKeepsAKeyThatWasDetachedFromItsSession(boolean usesTransaction) {
         TestGroup group = TestGroup.createActive();
         group.execute(putEphemeral("key", "", group.openSession(60_000)));
@@ -226,6 +223,138 @@ class ReacquisitionTest {
         group.call(write(release));
 
         assertThat(countKeys(group)).isOne();
+    }
+
+    /** The larger count evicts the first two keys from the tables of recent keys. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1100})
+    void detachmentAndConfirmationOutlastThoseOfOtherKeys(int otherKeyCount) throws IOException {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        group.execute(putEphemeral("detached", "", sessionId));
+        long revision = group.execute(putEphemeral("confirmed", "", sessionId)).getRevision();
+        group.execute(putEphemeral("detached", "", 0));
+        group.execute(createPutIfAbsent("confirmed", sessionId));
+        for (int index = 0; index < otherKeyCount; index++) {
+            group.execute(putEphemeral("other" + index, "", sessionId));
+            group.execute(createPutIfAbsent("other" + index, sessionId));
+            group.execute(putEphemeral("other" + index, "", 0));
+        }
+        group.restoreBackup();
+        group.swapPrimary();
+
+        for (String key : List.of("detached", "confirmed")) {
+            for (long maxRevision : List.of(0L, revision)) {
+                assertThat(group.getFailureCode(delete(key, "").setMaxAcquisitionRevision(maxRevision)))
+                        .isEqualTo(FailureCode.FENCED);
+                assertThat(group.getFailureCode(delete(key, key + "0").setMaxAcquisitionRevision(maxRevision)))
+                        .isEqualTo(FailureCode.FENCED);
+            }
+            group.execute(delete(key, "")
+                    .setMaxAcquisitionRevision(group.getRevision())
+                    .setMaxConfirmationNumber(1L + otherKeyCount));
+        }
+        assertThat(countKeys(group)).isEqualTo(otherKeyCount);
+    }
+
+    @Test
+    void keyThatNeverHadASessionFencesNoDeletion() {
+        TestGroup group = TestGroup.createActive();
+        List.of("data1", "data2").forEach(key -> group.execute(Requests.put(key, "")));
+        group.execute(putEphemeral("key", "", group.openSession(60_000)));
+        List.of("key", "data1", "data2").forEach(key -> group.execute(Requests.put(key, "")));
+
+        group.execute(delete("data1", "").setMaxAcquisitionRevision(0));
+        group.execute(delete("d", "e").setMaxAcquisitionRevision(0));
+
+        assertThat(countKeys(group)).isOne();
+    }
+
+    @Test
+    void longRangeDeletionChecksItsLastKey() {
+        TestGroup group = TestGroup.createActive(new NamespaceOptions(16 << 20, 300_000, 10, 10_000, 1 << 20, 100), 0);
+        for (int index = 0; index < 5000; index++) {
+            group.execute(Requests.put("data" + index, ""));
+        }
+        long revision = acquireLock(group, "lock", group.openSession(60_000));
+
+        assertThat(group.getFailureCode(delete("a", "z").setMaxAcquisitionRevision(revision - 1)))
+                .isEqualTo(FailureCode.FENCED);
+        assertThat(countKeys(group)).isEqualTo(5001);
+
+        group.execute(delete("a", "z").setMaxAcquisitionRevision(revision));
+        assertThat(countKeys(group)).isZero();
+    }
+
+    @Test
+    void rangeDelayAffectsOnlyEphemeralKeysInItsRange() {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        group.execute(putEphemeral("lock/a", "", sessionId));
+        assertThat(group.getFailureCode(
+                        delete("lock/", "lock0").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(500)))
+                .isEqualTo(FailureCode.FENCED);
+
+        List<Command.Builder> conflicts = List.of(
+                putEphemeral("lock/b", "", sessionId),
+                createPutIfAbsent("lock/a", sessionId),
+                createPutWithKeptSession("lock/a"),
+                Requests.put("lock/a", ""));
+        for (Command.Builder conflict : conflicts) {
+            assertThat(group.getFailureCode(conflict)).isEqualTo(FailureCode.OVERLOADED);
+            assertThat(group.call(write(conflict.clone().setMaxAcquisitionRevision(Long.MAX_VALUE)))
+                            .getFailure())
+                    .isEqualTo(AcquisitionDelays.REFUSAL);
+        }
+        group.execute(Requests.put("lock/persistent", ""));
+        group.execute(putEphemeral("other", "", sessionId));
+
+        group.advanceTime(500);
+        conflicts.forEach(group::execute);
+    }
+
+    @Test
+    void delayAdmitsAPlainPutThatKeepsTheSession() {
+        TestGroup group = TestGroup.createActive();
+        group.execute(putEphemeral("key", "", group.openSession(60_000)));
+        group.call(write(delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(2000)));
+
+        assertThat(group.call(write(createPutWithKeptSession("key"))).hasWrite())
+                .isTrue();
+    }
+
+    @Test
+    void shortDelayAdmitsOtherKeysOfTheSession() {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        group.execute(putEphemeral("key", "", sessionId));
+        group.call(write(delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(500)));
+
+        assertThat(group.call(write(createPutIfAbsent("key", sessionId))).getFailure())
+                .isEqualTo(AcquisitionDelays.REFUSAL);
+        assertThat(group.call(write(createPutIfAbsent("other", sessionId))).hasWrite())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("an etcd transaction that requests a delay is exempt from those of others, and can starve them")
+    void delayProtectsAReleaseFromAnotherContendedTransaction() {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
+        Command.Builder toggle = createPutIfAbsent("key", sessionId)
+                .setMaxAcquisitionRevision(revision)
+                .setAcquisitionDelayMillis(500);
+        toggle.getTxnBuilder()
+                .addFailureBuilder()
+                .setDeleteRange(delete("key", "").getDeleteRange());
+        group.call(write(delete("key", "").setMaxAcquisitionRevision(0).setAcquisitionDelayMillis(500)));
+        group.call(write(toggle));
+        group.call(write(toggle));
+
+        assertThat(group.call(write(delete("key", "").setMaxAcquisitionRevision(revision)))
+                        .hasWrite())
+                .isTrue();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.ClientCall;
 import io.grpc.Server;
@@ -42,6 +43,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -651,6 +653,82 @@ class EtcdFaultTest {
             release.accept(client);
             assertThat(keys.get(key)).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pendingRangeDeletionKeepsALaterLock(boolean usesTransaction) {
+        Etcd.LockRequest lock = createLockRequest();
+        Runnable acquire = () -> client.call(EtcdMethods.LOCK, lock);
+        acquire.run();
+
+        runAbandonedRelease(caller -> deleteLockRange(caller, usesTransaction), List.of(acquire, acquire));
+        assertThat(keys.list("lock/").entries()).hasSize(1);
+
+        assertThat(deleteLockRange(client, usesTransaction)).isOne();
+    }
+
+    private static long deleteLockRange(EtcdClient caller, boolean usesTransaction) {
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        Etcd.DeleteRangeRequest deletion = txn.addSuccessBuilder()
+                .getDeleteRangeBuilder()
+                .setKey(copyFromUtf8("lock/"))
+                .setRangeEnd(copyFromUtf8("lock0"))
+                .build();
+        return usesTransaction
+                ? caller.call(EtcdMethods.TXN, txn.build())
+                        .getResponses(0)
+                        .getDeleteRange()
+                        .getDeleted()
+                : caller.call(EtcdMethods.DELETE_RANGE, deletion).getDeleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"range", "transaction", "revocation"})
+    void firstAttemptOfAReleaseKeepsAKeyThatAPlainPutHasOverwritten(String releaseKind) {
+        Etcd.LeaseId lease =
+                Etcd.LeaseId.newBuilder().setId(client.grantLease(600)).build();
+        Runnable writeKey = () -> client.call(
+                EtcdMethods.PUT,
+                Etcd.PutRequest.newBuilder()
+                        .setKey(copyFromUtf8("lock/owner"))
+                        .setLease(lease.getId())
+                        .build());
+        writeKey.run();
+
+        runReleaseWithActions(
+                releaseKind.equals("revocation")
+                        ? caller -> caller.call(EtcdMethods.LEASE_REVOKE, lease)
+                        : caller -> deleteLockRange(caller, releaseKind.equals("transaction")),
+                List.of(writeKey));
+
+        assertThat(keys.get("lock/owner")).isPresent();
+    }
+
+    @Test
+    void slowEarlierAttemptDoesNotExtendTheAcquisitionDelay() {
+        Etcd.LockRequest lock = createLockRequest();
+        ByteString key = client.call(EtcdMethods.LOCK, lock).getKey();
+        Runnable acquire = () -> client.call(EtcdMethods.LOCK, lock);
+        AtomicLong startNanos = new AtomicLong();
+        Runnable acquireSlowly = () -> {
+            acquire.run();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            startNanos.set(System.nanoTime());
+        };
+
+        runReleaseWithActions(
+                caller -> caller.call(
+                        EtcdMethods.UNLOCK,
+                        Etcd.UnlockRequest.newBuilder().setKey(key).build()),
+                List.of(acquire, acquire, acquireSlowly, () -> {}));
+        // The delay is at most four times the duration of the attempts since the third conflict.
+        Uninterruptibles.sleepUninterruptibly(
+                Duration.ofNanos(4 * (System.nanoTime() - startNanos.get())).plusMillis(100));
+
+        Command.Builder put = Command.newBuilder();
+        put.getPutBuilder().setKey(key).setSessionId(lock.getLease());
+        assertThatCode(keys.getRaw().execute(put.build(), 0)::join).doesNotThrowAnyException();
     }
 
     @Test

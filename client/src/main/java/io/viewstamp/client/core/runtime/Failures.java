@@ -42,6 +42,7 @@ public final class Failures {
                     .clearMaxAcquisitionRevision()
                     .clearMaxConfirmationNumber()
                     .clearAcquisitionDelayMillis()
+                    .clearCountsOverwrites()
                     .build()
                     .getSerializedSize();
         }
