@@ -30,11 +30,20 @@ public final class GuardedProcess {
     /**
      * The command waits, in its own session and process group, until the watchdog is in place. $1 becomes its
      * RLIMIT_LOCKS, which Linux does not enforce: a marker that even a daemon inherits (journal/elect-watchdog.md).
+     *
+     * <p>Anyone may send SIGCONT, so the shell stops again until it has received SIGFPE. No service manager sends that
+     * signal, and it is never inherited as ignored or blocked, because the JVM of {@link SubreaperLauncher} handles it.
      */
     private static final String START_SCRIPT = """
             ulimit -S -x "$1" 2>/dev/null || :
             shift
-            kill -STOP "$$" || exit
+            VIEWSTAMP_GUARDED=
+            trap VIEWSTAMP_GUARDED=1 FPE
+            until [[ $VIEWSTAMP_GUARDED ]]; do
+              kill -STOP "$$" || exit
+            done
+            trap - FPE
+            unset VIEWSTAMP_GUARDED
             for VIEWSTAMP_VARIABLE in "${!VIEWSTAMP_CALLER_@}"; do
               unset "${VIEWSTAMP_VARIABLE#VIEWSTAMP_CALLER_}"
               export "${VIEWSTAMP_VARIABLE#VIEWSTAMP_CALLER_}=${!VIEWSTAMP_VARIABLE}"
@@ -112,7 +121,8 @@ public final class GuardedProcess {
             ProcessHandle sessionLeader = waitForStoppedChild(process);
             GuardedProcess guarded =
                     new GuardedProcess(process, sessionLeader, inheritedProcesses, marker, deadlineNanos.getAsLong());
-            guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.CONT);
+            guarded.signalGroup(guarded.hasDeadlinePassed() ? Signal.KILL : Signal.FPE);
+            guarded.signalGroup(Signal.CONT);
             return guarded;
         } catch (IOException e) {
             if (process != null) {

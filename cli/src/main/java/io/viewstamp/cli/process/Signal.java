@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 public enum Signal {
     HUP(1),
     INT(2),
+    FPE(8),
     KILL(9),
     USR1(10),
     TERM(15),

@@ -233,6 +233,41 @@ class ElectTest {
     }
 
     @Test
+    void continueSignalDoesNotStartAnUnguardedCommand(@TempDir Path directory) throws Exception {
+        // The shell that becomes the command prints its pid, and waits for a line before it runs its script.
+        Path startupFile = Files.writeString(
+                directory.resolve("startup.sh"), "if [[ $0 == viewstamp ]]; then echo $$; read -r _; fi");
+        Path outputFile = directory.resolve("output");
+        Process elect = cli.startThroughLauncher(
+                Map.of("BASH_ENV", startupFile.toString(), "OUTPUT_FILE", outputFile.toString()),
+                "elect continued --ttl 60s -- touch \"$OUTPUT_FILE\"");
+        long shellPid = Long.parseLong(CommandRunner.readLine(elect));
+        Signal.STOP.sendToProcess(elect.pid());
+        Polling.waitUntil("the JVM to stop", CommandRunner.TIMEOUT, () -> isStopped(elect.pid()));
+        elect.outputWriter().append("\n").flush();
+        Polling.waitUntil("the shell to stop", CommandRunner.TIMEOUT, () -> isStopped(shellPid));
+
+        Signal.CONT.sendToProcess(shellPid);
+
+        Polling.waitUntil(
+                "the shell to stop again or to run the command",
+                CommandRunner.TIMEOUT,
+                () -> isStopped(shellPid) || Files.exists(outputFile));
+        assertThat(outputFile).doesNotExist();
+        Signal.CONT.sendToProcess(elect.pid());
+        assertThat(elect.waitFor()).isZero();
+        assertThat(outputFile).exists();
+    }
+
+    private static boolean isStopped(long pid) {
+        try {
+            return Files.readString(Path.of("/proc/" + pid + "/status")).contains("State:\tT");
+        } catch (IOException e) {
+            return false; // It has exited.
+        }
+    }
+
+    @Test
     void killedWatchdogIsReplaced() throws Exception {
         Process elect = cli.startProcess("elect", "replaced", "--", "sh", "-c", PROCESS_TREE);
         List<Long> pids = readPids(elect);
