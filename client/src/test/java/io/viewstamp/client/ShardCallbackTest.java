@@ -92,6 +92,30 @@ class ShardCallbackTest extends ScriptedTest {
     }
 
     @Test
+    void interruptStatusOfOneCallbackReachesNoOther() {
+        List<Boolean> interruptStatuses = new ArrayList<>();
+        ShardListener interrupting = new RecordingListener() {
+            @Override
+            public void onReleased(int shard, LossReason reason) {
+                interruptStatuses.add(Thread.currentThread().isInterrupted());
+                Thread.currentThread().interrupt();
+            }
+        };
+        Member member = joinSet("w", SERIAL, interrupting, 10, 0, 1, 2);
+        executor.deferNextTask();
+        boolean isExecutorInterrupted;
+        try {
+            member.grants().reject(FailureCode.SESSION_NOT_FOUND);
+            executor.runDeferredTask();
+        } finally {
+            isExecutorInterrupted = Thread.interrupted();
+        }
+
+        assertThat(interruptStatuses).containsExactly(false, false, false);
+        assertThat(isExecutorInterrupted).isTrue();
+    }
+
+    @Test
     void otherWorkerOfTheSameClientDoesNotWait() {
         Member first = joinSet("w", PARALLEL, listener, 10, 0);
         executor.deferNextTask();

@@ -95,6 +95,34 @@ class WatchTest extends ScriptedTest {
     }
 
     @Test
+    void interruptStatusOfOneCallbackReachesNoOther() {
+        List<Boolean> interruptStatuses = new ArrayList<>();
+        CompletableFuture<Watch> opened = namespace.watchAsync(KeyRange.all(), 0, new WatchListener() {
+            @Override
+            public void onEvent(WatchEvent event) {
+                interruptStatuses.add(Thread.currentThread().isInterrupted());
+                Thread.currentThread().interrupt();
+            }
+
+            @Override
+            public void onProgress(long revision) {
+                interruptStatuses.add(Thread.currentThread().isInterrupted());
+            }
+        });
+        stream = a.take(WATCH);
+        stream.respond(createEvents(10));
+        assertThat(opened).isCompleted();
+        interruptStatuses.clear();
+        try {
+            stream.respond(createEvents(12, 11, 12));
+        } finally {
+            Thread.interrupted();
+        }
+
+        assertThat(interruptStatuses).containsExactly(false, false, false);
+    }
+
+    @Test
     void rejectedWatchDoesNotDelayReads() {
         CompletableFuture<Watch> opened = namespace.watchAsync(KeyRange.all(), 0, event -> {});
         a.take(WATCH)

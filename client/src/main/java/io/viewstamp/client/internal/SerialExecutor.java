@@ -19,14 +19,22 @@ final class SerialExecutor implements Executor {
         this.delegate = delegate;
     }
 
-    /** Returns false if {@code listener} threw. Also catches errors, and the checked exceptions of other JVM languages. */
+    /**
+     * Returns false if {@code listener} threw. Also catches errors, and the checked exceptions of other JVM languages. An
+     * earlier listener's interrupt status is cleared for this one, and restored for the executor that owns the thread.
+     */
     static boolean runListener(Runnable listener) {
+        boolean wasInterrupted = Thread.interrupted();
         try {
             listener.run();
             return true;
         } catch (Throwable e) {
             LOG.error("listener threw", e);
             return false;
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 

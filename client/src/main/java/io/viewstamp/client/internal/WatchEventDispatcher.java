@@ -36,7 +36,7 @@ final class WatchEventDispatcher implements StreamListener<WatchResponse> {
                 return;
             }
         }
-        listener.onProgress(response.getCompleteRevision());
+        SerialExecutor.runListener(() -> listener.onProgress(response.getCompleteRevision()));
     }
 
     @Override
