@@ -4,7 +4,11 @@
 
 **Cause.** The seal inherits [24 hours](bug-lock-above-one-day.md) of the wait, and a deletion keeps the name until its wait ends.
 
-**Open.** The manual now says to restore under another name. Neither of two changes was implemented. A refusal would leave the namespace undeletable for up to 100 years.
-Passing the wait to the name's next group needs a new record that survives the loss of the catalog, or a lock gets a second holder.
+**Fixed in part.** While such a wait of over 5 minutes is pending, the deletion of a serving namespace that has keys is refused before the seal. The refusal states how long the name would be unusable.
 
-**Test.** `LockReplacementTest.deletionDuringALockDelayLeavesTheNameUsable` is expected to fail.
+**Still open:** an empty or lost namespace is deleted with the whole wait. Refusing that too would leave it undeletable for up to 100 years, so deleting the keys is how an operator accepts the wait.
+Passing the wait to the name's next group was not implemented: it would never elapse while the name is unused, and a restore under another name trusts a finished deletion.
+
+**Tests.** `LockReplacementTest.deletionDuringALongLockDelayIsRefusedUntilTheDelayEnds` failed before. Its `deletionDuringALockDelayLeavesTheNameUsable` is expected to fail.
+
+**Cost.** `NamespaceInfo` has one more field. It is 0 once sealed, so no logged result changes.

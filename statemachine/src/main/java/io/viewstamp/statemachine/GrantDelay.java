@@ -189,6 +189,12 @@ final class GrantDelay {
         return Math.max(openedTtlMillis, session == null ? 0 : session.ttlMillis);
     }
 
+    /** Returns the whole duration of the activation's delay that locks still wait for, or 0. */
+    static long getPendingMillis(NamespaceState state) {
+        Hold hold = findLongestHold(state);
+        return hold == null ? 0 : hold.durationMillis;
+    }
+
     private static @Nullable Hold findLongestHold(NamespaceState state) {
         Hold lockHold = findLockHold(state);
         return lockHold == null ? findActivationHold(state) : lockHold;

@@ -111,6 +111,8 @@ final class NamespaceState {
                 .setLockDelayElapsed(lifecycle == NamespaceInfo.Lifecycle.SEALED
                         && hasFeatureLevel(3)
                         && GrantDelay.hasElapsed(this))
+                .setPendingLockDelayMillis(
+                        lifecycle == NamespaceInfo.Lifecycle.SEALED ? 0 : GrantDelay.getPendingMillis(this))
                 .addAllShardSets(shardSets.getNames())
                 .setShardTotals(shardSets.computeTotals())
                 .build();

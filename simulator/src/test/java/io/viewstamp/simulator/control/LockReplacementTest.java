@@ -2,6 +2,7 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.BackupSource;
 import io.viewstamp.protocol.Command;
@@ -123,7 +124,20 @@ class LockReplacementTest {
     }
 
     @Test
-    @ExpectedFailure("A deletion during a wait for locks blocks the whole name for that wait, up to 24 hours")
+    void deletionDuringALongLockDelayIsRefusedUntilTheDelayEnds() {
+        long groupId = restoreEmptyBackup(TTL_MILLIS);
+        cluster.put(groupId, "key", "value");
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
+                .contains("lock_delay_millis=" + TTL_MILLIS);
+
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
+        cluster.runForMillis(TTL_MILLIS + 30_000);
+        cluster.run("n1", Requests.delete("orders"));
+    }
+
+    @Test
+    @ExpectedFailure("The deletion of an empty namespace during a wait for locks blocks its name for that wait")
     void deletionDuringALockDelayLeavesTheNameUsable() {
         restoreEmptyBackup(TimeUnit.DAYS.toMillis(30));
         var _ = cluster.sendAdmin("n1", Requests.delete("orders"));
@@ -457,6 +471,10 @@ class LockReplacementTest {
 
         assertThat(tryLock(groupId, "services/instance")).as("a plain put").isTrue();
         assertThat(tryLock(groupId, "truck/%x")).isFalse();
+        cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION);
+        Command.Builder deleteKey = Command.newBuilder();
+        deleteKey.getDeleteRangeBuilder().setKey(ByteString.copyFromUtf8("services/instance"));
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, Requests.write(deleteKey)));
         assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS - Limits.MAX_LOCK_TTL_MILLIS);
     }
 

@@ -101,6 +101,7 @@ final class NamespaceDeletion {
                 .readInfo(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS))
                 .thenApply(info -> {
                     OutdatedSeals.checkConfirmable(context, group, info);
+                    checkLockDelay(entry.namespace(), info);
                     return info.getSuccessorDelayMillis();
                 });
         return Futures.explainFailure(
@@ -112,6 +113,19 @@ final class NamespaceDeletion {
                         FailureCode.UNAVAILABLE,
                         "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status")
                 .thenApply(delayMillis -> checkWaitLimit(entry.namespace(), delayMillis));
+    }
+
+    /** A deletion repeats a pending delay in full. An empty namespace is exempt, or a delay of years would make it undeletable. */
+    private static void checkLockDelay(String namespace, NamespaceInfo info) {
+        long delayMillis = info.getPendingLockDelayMillis();
+        if (delayMillis > Limits.MAX_LOCK_TTL_MILLIS && info.getKeyCount() > 0) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "namespace " + namespace + " still waits for earlier locks (lock_delay_millis=" + delayMillis
+                            + "), so a deletion would make its name unusable for "
+                            + NamespaceLifecycle.addClockDrift(Math.min(delayMillis, Limits.MAX_GRANT_DELAY_MILLIS))
+                            + " ms; repeat it after that delay, or delete all keys first to accept the outage");
+        }
     }
 
     /** Nothing shortens the wait after the seal, during which the name is unusable. */
