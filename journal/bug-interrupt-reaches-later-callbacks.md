@@ -10,4 +10,4 @@
 
 **Tests.** `interruptStatusOfOneCallbackReachesNoOther` in `ShardCallbackTest` and `WatchTest` failed without the fix.
 
-**Cost.** `shutdownNow` of a `callbackExecutor` interrupts only the running callback, not those that follow it in the same task.
+**Cost.** `shutdownNow` of a `callbackExecutor` interrupts only the running shard or election callback, not those that follow it in the same task. [Streams differ](bug-shutdown-leaves-watch-listener-blocked.md).

@@ -22,6 +22,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +123,32 @@ class WatchTest extends ScriptedTest {
         }
 
         assertThat(interruptStatuses).containsExactly(false, false, false);
+    }
+
+    @Test
+    void shutdownOfTheExecutorInterruptsQueuedCallbacks() throws Exception {
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        List<Boolean> interruptStatuses = new ArrayList<>();
+        CompletableFuture<Watch> opened = cluster.createBuilder()
+                .callbackExecutor(executor)
+                .build()
+                .getNamespace(ScriptedCluster.NAMESPACE)
+                .watchAsync(KeyRange.all(), 0, event -> {
+                    interruptStatuses.add(Thread.currentThread().isInterrupted());
+                    if (interruptStatuses.size() == 1) {
+                        Thread.currentThread().interrupt();
+                    } else if (interruptStatuses.size() == 2) {
+                        executor.shutdownNow();
+                    }
+                });
+        stream = a.take(WATCH);
+        stream.respond(createEvents(10));
+        opened.get(1, TimeUnit.MINUTES);
+
+        stream.respond(createEvents(14, 11, 12, 13, 14));
+
+        assertThat(executor.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(interruptStatuses).containsExactly(false, false, true, true);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -22,7 +23,7 @@ final class ClientContext {
     private final ClientCore core;
     private final Executor futureExecutor;
     private final Executor listenerExecutor;
-    private final boolean hasCallbackExecutor;
+    private final @Nullable Executor callbackExecutor;
 
     /** For the shard callbacks that the application's executor does not start. Null if it has none, or in a simulation. */
     private final @Nullable Executor fallbackExecutor;
@@ -38,7 +39,7 @@ final class ClientContext {
 
     ClientContext(ClientCore core, @Nullable Executor callbackExecutor, boolean isSimulated) {
         this.core = core;
-        this.hasCallbackExecutor = callbackExecutor != null;
+        this.callbackExecutor = callbackExecutor;
         this.listenerExecutor = callbackExecutor == null ? DefaultPools.LISTENERS : addFallback(callbackExecutor);
         this.futureExecutor = callbackExecutor == null ? DefaultPools.FUTURES : listenerExecutor;
         this.fallbackExecutor = callbackExecutor == null || isSimulated ? null : DefaultPools.LISTENERS;
@@ -104,11 +105,18 @@ final class ClientContext {
     }
 
     boolean hasCallbackExecutor() {
-        return hasCallbackExecutor;
+        return callbackExecutor != null;
     }
 
     SerialExecutor createSerialExecutor() {
         return new SerialExecutor(listenerExecutor);
+    }
+
+    /** Unlike the callbacks that stop the work of a grant, a stream's queued callbacks are interrupted by {@code shutdownNow}. */
+    SerialExecutor createStreamExecutor() {
+        return callbackExecutor instanceof ExecutorService owner
+                ? new SerialExecutor(task -> listenerExecutor.execute(() -> SerialExecutor.runWithOwner(owner, task)))
+                : createSerialExecutor();
     }
 
     ShardCallbackQueue createShardCallbackQueue() {

@@ -46,7 +46,7 @@ abstract class ResumableStream<T extends MessageLite> implements Subscription, C
         this.context = namespace.getContext();
         this.namespace = namespace;
         this.listener = listener;
-        this.listenerExecutor = context.createSerialExecutor();
+        this.listenerExecutor = context.createStreamExecutor();
         this.endedFuture = context.createEventFuture();
     }
 

@@ -3,6 +3,7 @@ package io.viewstamp.client.internal;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,6 +11,9 @@ import org.slf4j.LoggerFactory;
 /** Runs an application's listeners one at a time and in order, and logs their exceptions. Thread-safe. */
 final class SerialExecutor implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(SerialExecutor.class);
+
+    /** Set during {@link #runWithOwner}. */
+    private static final ThreadLocal<@Nullable ExecutorService> THREAD_OWNER = new ThreadLocal<>();
 
     private final Executor delegate;
     private final Queue<Runnable> tasks = new ArrayDeque<>(2);
@@ -19,12 +23,27 @@ final class SerialExecutor implements Executor {
         this.delegate = delegate;
     }
 
+    /** Runs {@code task}, whose listeners keep an interrupt status once {@code owner} is shut down, so that it can terminate. */
+    static void runWithOwner(ExecutorService owner, Runnable task) {
+        ExecutorService previousOwner = THREAD_OWNER.get();
+        THREAD_OWNER.set(owner);
+        try {
+            task.run();
+        } finally {
+            THREAD_OWNER.set(previousOwner);
+        }
+    }
+
     /**
      * Returns false if {@code listener} threw. Also catches errors, and the checked exceptions of other JVM languages. An
      * earlier listener's interrupt status is cleared for this one, and restored for the executor that owns the thread.
      */
     static boolean runListener(Runnable listener) {
+        ExecutorService owner = THREAD_OWNER.get();
         boolean wasInterrupted = Thread.interrupted();
+        if (wasInterrupted && owner != null && owner.isShutdown()) {
+            Thread.currentThread().interrupt();
+        }
         try {
             listener.run();
             return true;

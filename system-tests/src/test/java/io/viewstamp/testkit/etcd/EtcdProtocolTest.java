@@ -16,13 +16,20 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -103,6 +110,41 @@ class EtcdProtocolTest {
 
         assertThat(catchThrowable(() -> client.call(EtcdMethods.TXN, txn.build())))
                 .isNull();
+    }
+
+    @Test
+    @ExpectedFailure("Netty treats RST_STREAM for an idle stream as a connection error, which etcd tolerates")
+    void resetOfAnUnsentCallKeepsTheConnection() throws IOException {
+        String settings = "000000040000000000";
+        String reset = "000004030000000001" + "00000008";
+        String ping = "000008060000000000" + "0000000000000001";
+        if (!receivesPingAcknowledgement(settings + ping)) {
+            throw new IllegalStateException("the node acknowledged no PING without RST_STREAM");
+        }
+
+        assertThat(receivesPingAcknowledgement(settings + reset + ping)).isTrue();
+    }
+
+    /** Sends {@code hexFrames} on a new connection. Returns false if GOAWAY precedes the acknowledgement. */
+    private boolean receivesPingAcknowledgement(String hexFrames) throws IOException {
+        int pingType = 6;
+        int goAwayType = 7;
+        URI address = URI.create("//" + clientNode.getEtcdAddress());
+        try (Socket socket = new Socket(InetAddress.ofLiteral(address.getHost()), address.getPort())) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            socket.getOutputStream().write(HexFormat.of().parseHex(hexFrames));
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            while (true) {
+                int lengthAndType = input.readInt();
+                int type = lengthAndType & 0xFF;
+                if (type == pingType || type == goAwayType) {
+                    return type == pingType;
+                }
+                // The flags and the stream id precede the payload.
+                input.skipNBytes(5L + (lengthAndType >>> 8));
+            }
+        }
     }
 
     @Test

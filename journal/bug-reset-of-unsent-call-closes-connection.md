@@ -1,0 +1,9 @@
+# An expired call of a Python etcd client closes its connection (open)
+
+**Found by** an independent tester (a model). With deadlines of a few milliseconds on one connection of Debian's grpcio, its watch ended and over 400 other calls failed in 20 s. With etcd 3.4 none did.
+
+**Cause.** If a call expires before its headers are written, that client still sends RST_STREAM. HTTP/2 defines this as a connection error. Netty raises it, and Go's server does not.
+
+**Why it is open.** The frame is rejected inside the decoder that gRPC constructs. A fix would have to parse and filter every frame of every connection before it. That was not attempted, because an error there could corrupt requests, whereas this bug only makes calls fail.
+
+**Test.** `EtcdProtocolTest.resetOfAnUnsentCallKeepsTheConnection` is an expected failure.
