@@ -14,9 +14,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Option;
                 "Exits with 1 if the namespace exists, with 2 if FILE is damaged, and with 4 if --all fails after its first namespace. "
                         + AdminCommand.LONG_TIMEOUT_NOTE)
 public final class RestoreCommand extends TransferCommand {
+    /** Approximates a key's memory beyond its bytes; it affects only the order of restores. */
+    private static final long KEY_OVERHEAD_BYTES = 100;
+
     @Mixin
     ReplicasOption replicas = new ReplicasOption();
 
@@ -46,7 +50,7 @@ public final class RestoreCommand extends TransferCommand {
             throw CommandException.ofUsage("--skip-existing needs --all");
         }
         try {
-            NavigableMap<String, Path> filesByNamespace = allNamespaces ? verifyAll(client) : findSingleFile();
+            Map<String, Path> filesByNamespace = allNamespaces ? verifyAll(client) : findSingleFile();
             restoreFiles(getLongTimeoutAdmin(client), filesByNamespace);
         } catch (IOException e) {
             throw CommandException.ofFile("read", file, e);
@@ -59,7 +63,7 @@ public final class RestoreCommand extends TransferCommand {
         return ExitCode.SUCCESS;
     }
 
-    private void restoreFiles(Admin admin, NavigableMap<String, Path> filesByNamespace) throws IOException {
+    private void restoreFiles(Admin admin, Map<String, Path> filesByNamespace) throws IOException {
         int restoredCount = 0;
         for (Map.Entry<String, Path> backup : filesByNamespace.entrySet()) {
             try {
@@ -86,24 +90,33 @@ public final class RestoreCommand extends TransferCommand {
         }
     }
 
-    private NavigableMap<String, Path> findSingleFile() {
+    private Map<String, Path> findSingleFile() {
         if (!Files.isRegularFile(file)) {
             throw CommandException.ofUsage("FILE " + file + " does not exist or is not a regular file");
         }
-        return new TreeMap<>(Map.of(getNamespaceName(), file));
+        return Map.of(getNamespaceName(), file);
     }
 
-    /** Refuses a damaged file or an existing name before any namespace is created. */
-    private NavigableMap<String, Path> verifyAll(ViewstampClient client) throws IOException {
+    /**
+     * Refuses a damaged file or an existing name before any namespace is created. Returns the largest backup first, because
+     * small namespaces spread over all nodes and can leave none with room for it.
+     */
+    private Map<String, Path> verifyAll(ViewstampClient client) throws IOException {
         Admin admin = client.getAdmin();
-        NavigableMap<String, Path> filesByNamespace = new TreeMap<>();
+        Map<String, Long> sizesByNamespace = new TreeMap<>();
         try (DirectoryStream<Path> backups = Files.newDirectoryStream(file, "*" + FILE_SUFFIX)) {
             for (Path backup : backups) {
-                admin.verifyBackup(backup);
+                BackupProgress total = admin.verifyBackup(backup);
                 String fileName = backup.getFileName().toString();
-                filesByNamespace.put(fileName.substring(0, fileName.length() - FILE_SUFFIX.length()), backup);
+                sizesByNamespace.put(
+                        fileName.substring(0, fileName.length() - FILE_SUFFIX.length()),
+                        total.byteCount() + KEY_OVERHEAD_BYTES * total.keyCount());
             }
         }
+        Map<String, Path> filesByNamespace = new LinkedHashMap<>();
+        sizesByNamespace.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .forEachOrdered(size -> filesByNamespace.put(size.getKey(), file.resolve(size.getKey() + FILE_SUFFIX)));
         if (filesByNamespace.isEmpty()) {
             throw CommandException.ofUsage("FILE " + file + " contains no NAME" + FILE_SUFFIX);
         }

@@ -100,6 +100,7 @@ class StaleGossipTest {
         for (AdminRequest.Builder request : List.of(
                 Requests.drain("n4"),
                 Requests.remove("n1", false),
+                Requests.remove("n7", true),
                 Requests.resume("n7"),
                 Requests.setBalancer(false),
                 Requests.move("default", "n1", "n2", "n7"))) {

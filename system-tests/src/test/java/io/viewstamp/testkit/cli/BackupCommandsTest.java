@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,20 @@ class BackupCommandsTest {
         cli.run("restore --all --skip-existing " + directory).getText();
         assertThat(cli.run("get key -n first").getText()).isEqualTo("changed");
         assertThat(cli.run("get key -n second").getText()).isEqualTo("value");
+    }
+
+    @Test
+    void restoreOfAllBeginsWithTheLargestBackup() {
+        for (String name : List.of("order-1", "order-3", "order-2")) {
+            cli.run("namespace create " + name).getText();
+            cli.run("put key " + "v".repeat(Integer.parseInt(name.substring(6))) + " -n " + name)
+                    .getText();
+            cli.run("backup -n " + name + " " + directory.resolve("copy-" + name + ".backup"))
+                    .getText();
+        }
+
+        assertThat(cli.run("restore --all " + directory).getText())
+                .containsSubsequence("copy-order-3", "copy-order-2", "copy-order-1");
     }
 
     @Test

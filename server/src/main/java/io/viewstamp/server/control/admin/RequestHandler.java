@@ -275,10 +275,15 @@ public final class RequestHandler {
                             node,
                             binding -> nodeCommands.remove(node, withoutMajority, binding, deadlineNanos)));
         }
-        // The declaration requires its majority by itself.
         return GossipExchange.pullState(context, GossipExchange.createEmptySurvey())
-                .thenCompose(_ -> runBoundToNode(
-                        request, node, binding -> nodeCommands.removeLost(node, binding, deadlineNanos)));
+                .thenCompose(survey -> {
+                    // The declaration of a known node requires its majority by itself.
+                    if (context.directory().findMember(node) == null) {
+                        survey.requireMajority(context.getNodeNames(), "finding a node", FailureCode.UNAVAILABLE);
+                    }
+                    return runBoundToNode(
+                            request, node, binding -> nodeCommands.removeLost(node, binding, deadlineNanos));
+                });
     }
 
     private CompletableFuture<AdminResponse> setBalancer(AdminRequest request) {
