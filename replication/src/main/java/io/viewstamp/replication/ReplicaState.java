@@ -88,8 +88,16 @@ final class ReplicaState {
         return executedConfiguration;
     }
 
+    /**
+     * Keeps the uncommitted entries before the epoch's start for a forced recovery, because an earlier run may have
+     * executed them. Such a log is shorter than any that has the start, and the transfer of the start replaces them.
+     */
     void enterEpoch(Configuration next, Metadata.Mode mode) {
-        replaceAfterCommit(List.of());
+        long keptOpNumber = Math.min(getOpNumber(), next.startOpNumber() - 1);
+        replaceAfterCommit(
+                keptOpNumber > commitNumber
+                        ? List.copyOf(log.getEntries(commitNumber, keptOpNumber, Long.MAX_VALUE))
+                        : List.of());
         metadata.resetForEpoch(next, mode);
         executedConfiguration = null;
         persist();

@@ -153,6 +153,7 @@ final class SurvivingLogs {
         return replica.getCommitNumber() >= other.getCommitNumber()
                 || (replica.getOpNumber() >= other.getCommitNumber()
                         && replica.getEpoch() == other.getEpoch()
+                        && !replica.getLacksEpochStart()
                         && replica.getLastNormalView() >= getMaxCommitView(other));
     }
 

@@ -152,6 +152,8 @@ public final class ClusterSurvey {
                 .setServing(report.serving())
                 .setOpNumber(report.opNumber())
                 .setCommitNumber(report.commitNumber())
+                .setLacksEpochStart(
+                        report.commitNumber() < report.configuration().startOpNumber())
                 .setStateLost(report.stateLost())
                 .addAllDeclaredLost(report.declaredLost())
                 .addAllCaughtUpBackups(report.caughtUpBackups())
