@@ -35,6 +35,7 @@ final class Elections {
     private static final int PAGE_ELECTION_COUNT = 200;
 
     final ElectionBudget budget = new ElectionBudget();
+    final ReplayCost replayCost;
 
     private final Effects effects;
 
@@ -46,7 +47,8 @@ final class Elections {
     private final Set<Election> dirtyElections = new LinkedHashSet<>();
     private boolean areGrantsSuspended;
 
-    Elections(Effects effects) {
+    Elections(Effects effects, ReplayCost replayCost) {
+        this.replayCost = replayCost;
         this.effects = effects;
     }
 
@@ -251,6 +253,7 @@ final class Elections {
     }
 
     void requestRelease(Election election, ShardReleaseReason reason) {
+        replayCost.chargeChange();
         election.isReleaseRequested = true;
         election.releaseReason = reason;
         effects.changedElections.add(election);
@@ -278,6 +281,7 @@ final class Elections {
 
     /** Part of every change of the leader. */
     private void setLeaderValue(Election election, ByteString value) {
+        replayCost.chargeChange();
         budget.addBytes(election.computeAddedBytes(value));
         election.leaderValue = value;
         effects.changedElections.add(election);
@@ -298,6 +302,7 @@ final class Elections {
     void checkShardNames(String shardSet, int fromIndex, int shardCount) {
         for (int index = fromIndex; index < shardCount; index++) {
             String name = shardSet + "/" + index;
+            replayCost.chargeScan(1);
             if (plainElections.containsKey(name)) {
                 throw new RequestException(
                         FailureCode.ALREADY_EXISTS,
@@ -307,6 +312,7 @@ final class Elections {
     }
 
     Election addShard(ShardSet shardSet, int index) {
+        replayCost.chargeChange();
         Election shard = new Election(shardSet.name + "/" + index, shardSet, index);
         if (electionsByName.put(shard.name, shard) != null) {
             throw new IllegalStateException("election=" + shard.name + " exists already");

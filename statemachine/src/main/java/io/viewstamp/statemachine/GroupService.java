@@ -123,7 +123,7 @@ public interface GroupService {
     /** Returns the heap that is freed once the queued entries are applied and the open snapshots are released. */
     long getTransientBytes();
 
-    /** Returns how many records the entries have processed so far, which a replay of them would process again. */
+    /** Returns the work of the entries so far, which a replay would repeat, as the equivalent number of small records. */
     long getProcessedRecordCount();
 
     /** Returns a function that estimates the heap for each of a sequence of logged commands, if they were executed next. */

@@ -28,7 +28,8 @@ final class ManagedShardSet extends ShardSet {
     private static final int MAX_FORMER_SHARD_COUNTS = 32;
 
     final ShardHandoffs handoffs = new ShardHandoffs(this);
-    final ShardAssignment assignment = new ShardAssignment(handoffs::markShard, () -> table.hasLevelThree);
+    final ShardAssignment assignment =
+            new ShardAssignment(handoffs::markShard, () -> table.hasLevelThree, table.replayCost);
     final WorkerTable workers = new WorkerTable(this);
     final JoinBatch joins = new JoinBatch(this);
 
@@ -97,9 +98,7 @@ final class ManagedShardSet extends ShardSet {
     @Override
     boolean isReplaceable() {
         return table.hasLevelThree
-                ? !isVisible()
-                        && formerShardCounts.isEmpty()
-                        && workers.getWorkers().stream().noneMatch(Worker::hasOperatorSettings)
+                ? !isVisible() && formerShardCounts.isEmpty() && !workers.hasOperatorSettings()
                 : isIdle();
     }
 

@@ -102,12 +102,14 @@ public final class NamespaceService implements GroupService {
             reads.beforeApplyStep();
         }
         WorkBudget budget = options.createWorkBudget();
+        // Reads and the loading of a snapshot charge replayCost too, but a replay does not repeat them.
+        long initialRecordCount = state.replayCost.getRecordCount();
         if (primary == null) {
             applyAsBackup(opNumber, command, budget);
         } else {
             primary.apply(opNumber, budget);
         }
-        processedRecordCount += budget.getChargedCount();
+        processedRecordCount += budget.getChargedCount() + state.replayCost.getRecordCount() - initialRecordCount;
         if (reads != null) {
             reads.afterApplyStep();
         }

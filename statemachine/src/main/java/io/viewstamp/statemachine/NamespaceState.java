@@ -39,7 +39,8 @@ final class NamespaceState {
     final Effects effects = new Effects();
     final KeyStore keys = new KeyStore();
     final SessionTable sessions = new SessionTable();
-    final Elections elections = new Elections(effects);
+    final ReplayCost replayCost = new ReplayCost();
+    final Elections elections = new Elections(effects, replayCost);
     final ShardSets shardSets = new ShardSets(effects, elections);
     final ClientTable clients = new ClientTable();
     final HeapDiscount heapDiscount = new HeapDiscount(this);
@@ -209,6 +210,7 @@ final class NamespaceState {
     private Response createMismatchResponse(long readRevision, byte @Nullable [] current) {
         RangeResponse.Builder range = RangeResponse.newBuilder().setRevision(readRevision);
         if (current != null) {
+            replayCost.chargeCopy(current.length);
             range.addKeyValues(Records.toKeyValue(current, true));
         }
         TxnResponse.Builder txn = TxnResponse.newBuilder()
@@ -244,7 +246,10 @@ final class NamespaceState {
                         AcquisitionLimit.UNLIMITED,
                         expired -> expired.forEach(session -> endSession(session, true)));
             case RENEW_SESSIONS -> findSessions(entry.getRenewSessions()).forEach(sessions::clearIdle);
-            case MARK_SESSIONS_IDLE -> sessions.markAllIdle();
+            case MARK_SESSIONS_IDLE -> {
+                replayCost.chargeScan(sessions.getSessions().size());
+                sessions.markAllIdle();
+            }
             case MARK_LATE_SESSIONS -> sessions.markLate(entry.getMarkLateSessions());
             case SERVING_CLOCK_MILLIS -> sessions.servingClockMillis = entry.getServingClockMillis();
             case END_HOLD_ID -> {
@@ -253,7 +258,10 @@ final class NamespaceState {
                 }
             }
             case ELAPSED_TIMERS -> entry.getElapsedTimers().getIdsList().forEach(shardSets.timers::fire);
-            case TIMER_PROGRESS -> shardSets.timers.applyProgress(entry.getTimerProgress());
+            case TIMER_PROGRESS -> {
+                replayCost.chargeScan(shardSets.timers.getRunningCount());
+                shardSets.timers.applyProgress(entry.getTimerProgress());
+            }
             case ADVANCE_REVISION -> keys.commit(true);
             case COMPACT_REVISION -> {
                 if (entry.getCompactRevision() > keys.getCompactRevision()) {

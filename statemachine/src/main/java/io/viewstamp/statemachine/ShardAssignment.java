@@ -25,7 +25,8 @@ final class ShardAssignment {
     /** Longer than {@link #shardCount} while removed shards wait for their release. */
     final List<Shard> shards = new ArrayList<>();
 
-    private final WorkerRanking ranking = new WorkerRanking();
+    private final WorkerRanking ranking;
+    private final ReplayCost replayCost;
     private final IntConsumer onAssigneeChanged;
     private final BooleanSupplier hasLevelThree;
     private final TreeSet<Integer> unassignedIndexes = new TreeSet<>();
@@ -37,7 +38,9 @@ final class ShardAssignment {
     private int shardCount;
 
     /** @param onAssigneeChanged receives the shard's index, and must not call back */
-    ShardAssignment(IntConsumer onAssigneeChanged, BooleanSupplier hasLevelThree) {
+    ShardAssignment(IntConsumer onAssigneeChanged, BooleanSupplier hasLevelThree, ReplayCost replayCost) {
+        this.ranking = new WorkerRanking(replayCost);
+        this.replayCost = replayCost;
         this.hasLevelThree = hasLevelThree;
         this.onAssigneeChanged = onAssigneeChanged;
     }
@@ -372,6 +375,7 @@ final class ShardAssignment {
     }
 
     private void forEachShard(int[] indexes, Consumer<Shard> action) {
+        replayCost.chargeScan(indexes.length);
         for (int index : indexes) {
             action.accept(shards.get(index));
         }

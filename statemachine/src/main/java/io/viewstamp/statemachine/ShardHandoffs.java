@@ -38,6 +38,7 @@ final class ShardHandoffs {
     }
 
     void markShard(int index) {
+        table.replayCost.chargeChange();
         dirtyIndexes.add(index);
     }
 

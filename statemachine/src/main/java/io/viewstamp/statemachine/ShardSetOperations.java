@@ -77,6 +77,7 @@ final class ShardSetOperations {
     /** Also reaches members that are leaving or replaced, because these are the ones that a stuck release keeps. */
     private List<Session> evictWorker(String workerName) {
         Worker worker = findWorker(workerName);
+        shardSet.table.replayCost.chargeScan(shardSet.getMembers().size());
         List<Session> sessions = shardSet.getMembers().stream()
                 .filter(member -> member.worker == null ? hasName(member, workerName) : member.worker.equals(worker))
                 .map(member -> member.session)
@@ -117,6 +118,7 @@ final class ShardSetOperations {
                 worker -> worker.value.equals(value),
                 worker -> isSessionOf(worker.member, workerName));
         for (Predicate<Worker> rule : rules) {
+            shardSet.table.replayCost.chargeScan(shardSet.workers.getWorkers().size());
             List<Worker> matches =
                     shardSet.workers.getWorkers().stream().filter(rule).toList();
             if (matches.size() > 1) {

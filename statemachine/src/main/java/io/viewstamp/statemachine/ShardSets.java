@@ -21,6 +21,7 @@ final class ShardSets {
     final Effects effects;
     final Elections elections;
     final ElectionBudget budget;
+    final ReplayCost replayCost;
     final LoggedTimers timers = new LoggedTimers(this::needsTimerProgress);
     final WorkerLoads workerLoads = new WorkerLoads();
     final Incarnations incarnations = new Incarnations();
@@ -39,6 +40,7 @@ final class ShardSets {
         this.effects = effects;
         this.elections = elections;
         this.budget = elections.budget;
+        this.replayCost = elections.replayCost;
     }
 
     /** Includes the sets that are not visible. */
@@ -48,6 +50,7 @@ final class ShardSets {
 
     /** Returns the highest {@code property} of the workers with the instance id of {@code request} in all sets, or 0. */
     long findHighestValue(JoinShardSetRequest request, ToLongFunction<Worker> property) {
+        replayCost.chargeScan(shardSets.size());
         long highestValue = 0;
         for (ShardSet shardSet : shardSets.values()) {
             Worker worker = shardSet instanceof ManagedShardSet managedSet
@@ -257,6 +260,7 @@ final class ShardSets {
         if (!dirtyShardSets.isEmpty() && isManaged && budget.isHalfUsed()) {
             // The memory of former workers only saves moves, so it must not keep others from joining.
             shardSets.values().forEach(shardSet -> ((ManagedShardSet) shardSet).workers.freeBudget());
+            replayCost.chargeScan(shardSets.size());
         }
         while (!dirtyShardSets.isEmpty()) {
             ShardSet shardSet = dirtyShardSets.pollFirstEntry().getValue();

@@ -203,6 +203,10 @@ final class Transaction implements ResumableTask<TxnResponse> {
                     return record == null;
                 }
                 budget.chargeRecord(compare.getValue().size());
+                if (compare.getOperator() == Compare.Operator.EQUAL) {
+                    // The comparison of unequal values ends at their first difference.
+                    state.replayCost.chargeComparison(compare.getValue().size());
+                }
             }
             return null;
         };

@@ -48,6 +48,12 @@ final class WorkerRanking {
     /** By accepted shard count. Only members that cannot follow a resize need more than one entry. */
     private final TreeMap<Integer, IndexRange> ranges = new TreeMap<>();
 
+    private final ReplayCost replayCost;
+
+    WorkerRanking(ReplayCost replayCost) {
+        this.replayCost = replayCost;
+    }
+
     private static int compareCosts(Worker first, int firstOffset, Worker second, int secondOffset) {
         return Long.compare(
                 (2L * first.getLoad() + firstOffset) * second.capacity.weight(),
@@ -82,6 +88,7 @@ final class WorkerRanking {
     private void retainRange(Worker.Capacity capacity) {
         IndexRange range = ranges.computeIfAbsent(capacity.acceptedShardCount(), _ -> new IndexRange());
         if (range.workerCount++ == 0) {
+            replayCost.chargeScan(workers.size());
             workers.forEach(worker -> rankInRange(worker, capacity.acceptedShardCount(), range));
         }
     }
@@ -111,6 +118,7 @@ final class WorkerRanking {
     }
 
     private void addToRanges(Worker worker) {
+        replayCost.chargeScan(ranges.size());
         ranges.forEach((acceptedShardCount, range) -> rankInRange(worker, acceptedShardCount, range));
     }
 
@@ -136,6 +144,7 @@ final class WorkerRanking {
     Worker findReceiver(int index, Worker.Availability minAvailability) {
         Worker best = null;
         for (IndexRange range : ranges.tailMap(index, false).values()) {
+            replayCost.chargeScan(1);
             Worker candidate = breakTie(range.receivers, BY_RECEIVER_COST, Worker::getLoadInOtherSets);
             if (candidate != null && (best == null || RECEIVER_ORDER.compare(candidate, best) < 0)) {
                 best = candidate;
@@ -176,6 +185,7 @@ final class WorkerRanking {
         }
         Worker best = receiver;
         for (Worker donor : getRange(receiver.capacity.acceptedShardCount()).donors) {
+            replayCost.chargeScan(1);
             if (donor.availability == Worker.Availability.AVAILABLE
                     && donor.capacity.acceptedShardCount() > best.capacity.acceptedShardCount()) {
                 best = donor;

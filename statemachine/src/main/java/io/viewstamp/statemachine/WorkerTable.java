@@ -60,6 +60,11 @@ final class WorkerTable {
         return requireNonNull(workers.get(id), () -> "worker_id=" + id + " is unknown");
     }
 
+    boolean hasOperatorSettings() {
+        table.replayCost.chargeScan(workers.size());
+        return workers.values().stream().anyMatch(Worker::hasOperatorSettings);
+    }
+
     boolean hasReservations() {
         return reservedWorkerCount > 0;
     }
@@ -74,6 +79,7 @@ final class WorkerTable {
         if (absentWorkers == null) {
             return null;
         }
+        table.replayCost.chargeScan(absentWorkers.size());
         // An earlier record of the name is usually that of a process which crashed before the last one joined.
         return table.hasLevelThree
                 ? absentWorkers.stream()
@@ -97,7 +103,9 @@ final class WorkerTable {
 
     /** Drains a joining worker if the latest member with its name is drained, unless the worker's own record is later. */
     void inheritDrain(Worker worker) {
-        worker.isDrained |= getPresentDuplicates(worker).stream()
+        Collection<Worker> duplicates = getPresentDuplicates(worker);
+        table.replayCost.chargeScan(duplicates.size());
+        worker.isDrained |= duplicates.stream()
                 .max(Comparator.comparingLong(Worker::getIncarnation))
                 .filter(latest -> latest.isDrained && latest.getIncarnation() > worker.getIncarnation())
                 .isPresent();
@@ -111,6 +119,7 @@ final class WorkerTable {
         if (present == null || duplicates.hasNext() || absentWorkers == null) {
             return;
         }
+        table.replayCost.chargeScan(absentWorkers.size());
         for (Worker absent : absentWorkers.stream()
                 .filter(other -> other.hasOperatorSettings() && other.getIncarnation() < present.getIncarnation())
                 .toList()) {
@@ -176,6 +185,7 @@ final class WorkerTable {
     void freeBudget() {
         Map.Entry<Long, Worker> entry = rememberedWorkers.firstEntry();
         while (entry != null && table.budget.isHalfUsed()) {
+            table.replayCost.chargeScan(1);
             if (!entry.getValue().hasOperatorSettings()) {
                 removeWorker(entry.getValue());
             }

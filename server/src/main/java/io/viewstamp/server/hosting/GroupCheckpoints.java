@@ -31,6 +31,9 @@ final class GroupCheckpoints implements Checkpoints {
     /** Processing a record takes about as long as writing and loading this much of a checkpoint. */
     private static final int CHECKPOINT_BYTES_PER_RECORD = 4;
 
+    /** The same in heap, for shards and sessions, which take long to write and load although their encoding is short. */
+    private static final int STATE_BYTES_PER_RECORD = 16;
+
     private static final long CATCH_UP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Of a checkpoint that consists of shards. */
@@ -159,8 +162,10 @@ final class GroupCheckpoints implements Checkpoints {
     private boolean shortensReplay(GroupService service) {
         // The count of a state that has replaced an earlier one starts at 0.
         snapshotRecordCount = Math.min(snapshotRecordCount, service.getProcessedRecordCount());
+        long checkpointRecordCount = Math.max(
+                checkpointBytes / CHECKPOINT_BYTES_PER_RECORD, service.getStateBytes() / STATE_BYTES_PER_RECORD);
         return service.getProcessedRecordCount() - snapshotRecordCount
-                >= Math.max(MIN_REPLAY_RECORD_COUNT, checkpointBytes / CHECKPOINT_BYTES_PER_RECORD) * thresholdFactor;
+                >= Math.max(MIN_REPLAY_RECORD_COUNT, checkpointRecordCount) * thresholdFactor;
     }
 
     /** Returns the size of the entries that will be copied into the WAL when the running checkpoint is durable. */

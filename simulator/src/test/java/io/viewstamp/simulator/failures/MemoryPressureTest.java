@@ -1095,4 +1095,40 @@ class MemoryPressureTest extends ScriptedFailureTest {
 
         assertThat(cluster.getNode(primary).disk.listFiles()).anyMatch(name -> name.startsWith("checkpoint-"));
     }
+
+    @Test
+    void joinsOfALargeShardSetCauseACheckpointAlthoughTheirLogIsShort() {
+        startCluster();
+        joinAndCloseSession(2000);
+        joinAndCloseSession(0);
+        cluster.runForMillis(1000);
+        assertThat(cluster.getNode(primary).disk.listFiles()).noneMatch(name -> name.startsWith("checkpoint-"));
+
+        for (int index = 0; index < 12; index++) {
+            joinAndCloseSession(0);
+        }
+        cluster.runForMillis(1000);
+
+        for (String node : List.of(primary, backups.getFirst(), backups.getLast())) {
+            assertThat(cluster.getNode(node).disk.listFiles()).anyMatch(name -> name.startsWith("checkpoint-"));
+        }
+    }
+
+    private void joinAndCloseSession(long membershipMillis) {
+        RawNamespace raw = client.namespace.getRaw();
+        long sessionId = client.await(raw.execute(Command.newBuilder()
+                        .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(60_000))
+                        .build()))
+                .getSession()
+                .getSessionId();
+        SessionRef session = SessionRef.newBuilder().setSessionId(sessionId).build();
+        client.await(raw.execute(Command.newBuilder()
+                .setJoinShardSet(JoinShardSetRequest.newBuilder()
+                        .setShardSet("routes")
+                        .setShardCount(20_000)
+                        .setSession(session))
+                .build()));
+        cluster.runForMillis(membershipMillis);
+        client.await(raw.execute(Command.newBuilder().setCloseSession(session).build()));
+    }
 }
