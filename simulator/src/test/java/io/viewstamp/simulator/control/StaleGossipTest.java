@@ -95,6 +95,7 @@ class StaleGossipTest {
         cluster.partition("n6");
         cluster.runForMillis(40_000);
         cluster.addNode("n7", List.of("n1"));
+        cluster.partition("n6");
         cluster.run("n1", Requests.move("default", "n1", "n2", "n4"));
 
         for (AdminRequest.Builder request : List.of(
