@@ -92,6 +92,9 @@ public interface ClusterDirectory {
     /** Returns 0 if none was set. A node of a release up to 0.2.0 erases it when it changes the target members. */
     long getActivationDelayMillis(long groupId);
 
+    /** Deletes every group of {@code namespace} with an id below {@code sealedGroupId}, also one that becomes known later. */
+    void deleteEarlierGroups(String namespace, long sealedGroupId);
+
     /** Gossips the wait of a group's deletion, or 0 once it has ended. The manager does not interpret it. */
     void setDeletionWaitMillis(long groupId, long waitMillis);
 

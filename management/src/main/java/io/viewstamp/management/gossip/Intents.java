@@ -21,6 +21,7 @@ public final class Intents {
     private final Map<Long, TargetEntry> targets = new HashMap<>();
     private final Map<Long, Long> replacedIdsBySuccessorId = new TreeMap<>();
     private final NavigableMap<Long, Long> deletionWaitsByGroupId = new TreeMap<>();
+    private final Map<String, Long> sealedGroupIdsByNamespace = new HashMap<>();
     private BalancerEntry balancer = BalancerEntry.getDefaultInstance();
 
     public Intents(ManagerHost host, EntryStore store) {
@@ -34,6 +35,9 @@ public final class Intents {
 
     public void applyEntry(TargetEntry entry) {
         targets.put(entry.getGroupId(), entry);
+        if (!entry.getDeletedNamespace().isEmpty()) {
+            sealedGroupIdsByNamespace.merge(entry.getDeletedNamespace(), entry.getGroupId(), Math::max);
+        }
         deletionWaitsByGroupId.compute(
                 entry.getGroupId(),
                 (_, _) -> entry.getDeletionWaitMillis() == 0 ? null : entry.getDeletionWaitMillis());
@@ -121,6 +125,16 @@ public final class Intents {
             store.publishEntry(
                     Entry.newBuilder().setTarget(createNextEntry(groupId).setDeletionWaitMillis(waitMillis)));
         }
+    }
+
+    public void deleteEarlierGroups(String namespace, long sealedGroupId) {
+        store.publishEntry(
+                Entry.newBuilder().setTarget(createNextEntry(sealedGroupId).setDeletedNamespace(namespace)));
+    }
+
+    public boolean isDeletedWithLaterGroup(String namespace, long groupId) {
+        Long sealedGroupId = sealedGroupIdsByNamespace.get(namespace);
+        return sealedGroupId != null && groupId < sealedGroupId;
     }
 
     public Map<Long, Long> getDeletionWaits() {

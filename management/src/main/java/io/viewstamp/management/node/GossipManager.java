@@ -354,6 +354,11 @@ public final class GossipManager implements Manager {
     }
 
     @Override
+    public void deleteEarlierGroups(String namespace, long sealedGroupId) {
+        intents.deleteEarlierGroups(namespace, sealedGroupId);
+    }
+
+    @Override
     public void setDeletionWaitMillis(long groupId, long waitMillis) {
         intents.setDeletionWaitMillis(groupId, waitMillis);
     }
@@ -455,6 +460,12 @@ public final class GossipManager implements Manager {
                 long previousReplacedId =
                         intents.getReplacedGroupId(entry.getTarget().getGroupId());
                 intents.applyEntry(entry.getTarget());
+                GroupDescriptor latest =
+                        directory.findDescriptor(entry.getTarget().getDeletedNamespace());
+                if (latest != null && !latest.isCatalog()) {
+                    directory.getEarlierGroups(latest).forEach(this::applyNamespaceDeletion);
+                    applyNamespaceDeletion(latest);
+                }
                 GroupDescriptor replaced = directory.findDescriptor(
                         Math.max(previousReplacedId, entry.getTarget().getReplacedGroupId()));
                 if (replaced != null && replaced.deleted()) {
@@ -487,6 +498,13 @@ public final class GossipManager implements Manager {
         }
         host.onGroupChanged(group);
         supervisor.reconcileGroup(group.groupId());
+        applyNamespaceDeletion(group);
+    }
+
+    private void applyNamespaceDeletion(GroupDescriptor group) {
+        if (!group.deleted() && intents.isDeletedWithLaterGroup(group.namespace(), group.groupId())) {
+            directory.publishDescriptor(group.toDeleted());
+        }
     }
 
     private void onNodeIntentChanged(NodeIntentEntry entry) {

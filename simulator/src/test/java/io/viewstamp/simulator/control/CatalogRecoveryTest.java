@@ -66,6 +66,57 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void groupThatReturnsAfterTheDeletionOfItsNameIsDeleted() {
+        long earlierGroupId = recoverCatalogWithoutTheGroupsMembers();
+        List.of("n3", "n4").forEach(node -> cluster.run("n5", Requests.remove(node, false)));
+        cluster.run("n5", Requests.create("orders"));
+        cluster.run("n5", Requests.delete("orders"));
+
+        List.of("n3", "n4").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(15_000);
+
+        assertThat(cluster.resolve("n3", "orders").getFailure().getCode()).isEqualTo(FailureCode.NAMESPACE_NOT_FOUND);
+        assertThat(cluster.offer(earlierGroupId, List.of("n3", "n4"), Requests.get("key"))
+                        .hasFailure())
+                .isTrue();
+        cluster.run("n5", Requests.create("orders"));
+        cluster.waitUntilHealthy("orders");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void obsoleteGroupIsNotReplacedWhileAbsentNodesMayHaveItsSuccessor(boolean isMoved) {
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n5"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "obsolete");
+        cluster.runForMillis(2_000);
+        cluster.getNode("n5").kill();
+        if (isMoved) {
+            cluster.run("n1", Requests.move("orders", "n3", "n4", "n1"));
+        } else {
+            cluster.run("n1", Requests.delete("orders"));
+            groupId = cluster.run("n1", Requests.create("orders", "n3", "n4", "n1"))
+                    .getRoute()
+                    .getGroupId();
+        }
+        cluster.put(groupId, "key", "current");
+        cluster.runForMillis(2_000);
+        List.of("n1", "n2", "n3", "n4").forEach(node -> cluster.getNode(node).kill());
+        cluster.getNode("n5").start();
+        recoverCatalogAfterDiskLosses();
+
+        for (AdminRequest.Builder request : List.of(Requests.forceRecovery("orders"), Requests.delete("orders"))) {
+            assertThat(cluster.runExpectingFailure("n5", request, FailureCode.FAILED_PRECONDITION))
+                    .contains("[n3, n4]", "node remove");
+        }
+
+        List.of("n3", "n4").forEach(node -> cluster.getNode(node).start());
+        cluster.waitUntilHealthy("orders");
+        assertThat(cluster.getValues(groupId, "key")).containsExactly("current");
+    }
+
+    @Test
     void interruptedDeletionAndRestoreEnd() {
         cluster.campaign(
                 cluster.run("n1", Requests.create("orders", "n3", "n4", "n5"))

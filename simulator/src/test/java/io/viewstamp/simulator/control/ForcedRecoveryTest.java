@@ -461,7 +461,10 @@ class ForcedRecoveryTest {
         List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
         cluster.addNode("n9", List.of("n3"));
         cluster.runForMillis(10_000);
-        List.of("_catalog", "orders").forEach(name -> cluster.run("n3", Requests.forceRecovery(name)));
+        cluster.run("n3", Requests.forceRecovery("_catalog"));
+        cluster.runExpectingFailure("n3", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION);
+        List.of("n4", "n5").forEach(node -> cluster.run("n3", Requests.remove(node, false)));
+        cluster.run("n3", Requests.forceRecovery("orders"));
 
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n4", "n5");
     }

@@ -109,6 +109,24 @@ final class CatalogInventory {
         });
     }
 
+    /**
+     * Fails if the name of the lost {@code group} may have a later configuration or group on absent nodes. Its own absent members do
+     * not count, because a forced recovery declares them lost.
+     */
+    void checkReplaceable(GroupDescriptor group) {
+        List<String> awaitedNodes = getAwaitedNodes();
+        long absentMemberCount =
+                group.members().stream().filter(awaitedNodes::contains).count();
+        // Once the operator has declared a majority lost, one further node cannot be the majority of any group.
+        int maxOtherCount = 2 * absentMemberCount > group.members().size() ? 1 : 0;
+        if (store.isInherited(group.groupId()) && awaitedNodes.size() - absentMemberCount > maxOtherCount) {
+            throw new ControlException(
+                    FailureCode.FAILED_PRECONDITION,
+                    "absent nodes may have a later state of namespace " + group.namespace() + ": "
+                            + explainIncompleteness());
+        }
+    }
+
     /** Does what is possible now, and fails while anything may be left to do. */
     CompletableFuture<Void> finishInheritedWorkflows() {
         return collectGroups()

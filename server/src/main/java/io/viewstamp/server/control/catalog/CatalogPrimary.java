@@ -83,9 +83,9 @@ final class CatalogPrimary {
         this.scheduler = context.scheduler();
         this.store = new CatalogStore(context, localGroups, catalogId);
         this.lifecycle = new NamespaceLifecycle(context, store, starter);
-        this.forcedRecovery = new ForcedRecovery(context, lifecycle, starter);
-        this.deletion = new NamespaceDeletion(context, store, lifecycle);
         this.inventory = new CatalogInventory(context, store, lifecycle, this::finishInBackground);
+        this.forcedRecovery = new ForcedRecovery(context, lifecycle, starter, inventory);
+        this.deletion = new NamespaceDeletion(context, store, lifecycle, inventory);
     }
 
     void start() {

@@ -48,6 +48,7 @@ final class ForcedRecovery {
     private final ControlContext context;
     private final NamespaceLifecycle lifecycle;
     private final GroupStarter starter;
+    private final CatalogInventory inventory;
 
     /** @param info describes the committed part of the log only */
     private record Survivor(
@@ -61,10 +62,12 @@ final class ForcedRecovery {
     /** @param info includes the uncommitted entries of {@code survivor} */
     private record Source(Optional<Survivor> survivor, NamespaceInfo info) {}
 
-    ForcedRecovery(ControlContext context, NamespaceLifecycle lifecycle, GroupStarter starter) {
+    ForcedRecovery(
+            ControlContext context, NamespaceLifecycle lifecycle, GroupStarter starter, CatalogInventory inventory) {
         this.context = context;
         this.lifecycle = lifecycle;
         this.starter = starter;
+        this.inventory = inventory;
     }
 
     /** Fails if the group answers a quorum-confirmed read soon. */
@@ -113,6 +116,7 @@ final class ForcedRecovery {
         return checkNotServing(context, oldGroup)
                 .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))
                 .thenCompose(survey -> {
+                    inventory.checkReplaceable(oldGroup);
                     // A stalled member could not store the fence.
                     survey.requireNoStall(oldGroup.members());
                     return findSurvivor(oldGroup, survey)

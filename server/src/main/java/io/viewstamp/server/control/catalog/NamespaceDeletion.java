@@ -52,11 +52,14 @@ final class NamespaceDeletion {
     private final ControlContext context;
     private final CatalogStore store;
     private final NamespaceLifecycle lifecycle;
+    private final CatalogInventory inventory;
 
-    NamespaceDeletion(ControlContext context, CatalogStore store, NamespaceLifecycle lifecycle) {
+    NamespaceDeletion(
+            ControlContext context, CatalogStore store, NamespaceLifecycle lifecycle, CatalogInventory inventory) {
         this.context = context;
         this.store = store;
         this.lifecycle = lifecycle;
+        this.inventory = inventory;
     }
 
     /** Completes once the group that {@code request} is meant for has given up the name. */
@@ -108,7 +111,10 @@ final class NamespaceDeletion {
                         Futures.recover(
                                 serving,
                                 failure -> requireLost(group, survey -> explainRemovals(group, survey, failure))
-                                        .thenCompose(survey -> describeSurvivors(group, survey))
+                                        .thenCompose(survey -> {
+                                            inventory.checkReplaceable(group);
+                                            return describeSurvivors(group, survey);
+                                        })
                                         .thenApply(NamespaceInfo::getSuccessorDelayMillis)),
                         FailureCode.UNAVAILABLE,
                         "namespace " + entry.namespace() + " must serve to be deleted; see: viewstamp status")
@@ -313,8 +319,22 @@ final class NamespaceDeletion {
     private CompletableFuture<Entry> awaitGrantExpiry(Entry sealed) {
         long waitMillis = sealed.record().getActive().getSeal().getRemainingWaitMillis();
         CompletableFuture<Entry> result = new CompletableFuture<>();
-        runWaitStep(sealed, context.scheduler().computeDeadline(waitMillis), result);
-        return result;
+        long deadlineNanos = context.scheduler().computeDeadline(waitMillis);
+        return deleteUnknownGroups(sealed).thenCompose(_ -> {
+            runWaitStep(sealed, deadlineNanos, result);
+            return result;
+        });
+    }
+
+    /** Removed nodes can return with an earlier group of the name, which a rebuilt catalog has never known. */
+    private CompletableFuture<?> deleteUnknownGroups(Entry sealed) {
+        if (!store.isRebuilt()) {
+            return Futures.completeEmpty();
+        }
+        context.directory()
+                .deleteEarlierGroups(
+                        sealed.namespace(), sealed.record().getActive().getGroupId());
+        return GossipExchange.pushState(context);
     }
 
     /** Returns the revision below which a backup may know locks that this deletion has not waited for, or 0. */
