@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
 import io.grpc.ForwardingServerCall;
+import io.grpc.InternalMetadata;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -11,11 +12,21 @@ import io.viewstamp.etcd.BufferBudget.Priority;
 import io.viewstamp.etcd.BufferBudget.Reservation;
 import io.viewstamp.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A gRPC call that accounts for its state, its request and its unsent responses in the {@link BufferBudget}. */
 final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServerCall<EncodedRequest, R> {
     /** The objects of a call in gRPC, in Netty and in the embedded client. */
     private static final int CALL_OVERHEAD_BYTES = 4096;
+
+    /** {@link #CALL_OVERHEAD_BYTES} includes this much for headers. */
+    private static final int INCLUDED_HEADER_BYTES = 1024;
+
+    /** The array of a header's name or value, and the reference to it. */
+    private static final int ARRAY_OVERHEAD_BYTES = 32;
+
+    /** A waiting call holds the name, its own key and its predecessor's. The measured size is nearly 4 names. */
+    private static final int NAME_COPY_COUNT = 4;
 
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
@@ -40,7 +51,8 @@ final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServerCall<
     private int maxUnsentBytes = 16 * 1024;
     private long unsentBytes;
     private boolean isReceiving = true;
-    private boolean isRequestRetained;
+    private int requestHolderCount;
+    private boolean isRequestReleased;
     private boolean isWrite;
 
     /** Throws if the budget has no room for another call. */
@@ -52,9 +64,24 @@ final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServerCall<
         state = createReservation();
         request = createReservation();
         responses = createReservation();
-        state.resizeOrThrow(CALL_OVERHEAD_BYTES);
+        state.resizeOrThrow(CALL_OVERHEAD_BYTES
+                + Math.max(0, estimateHeaderBytes(headers, call.getAuthority()) - INCLUDED_HEADER_BYTES));
         // gRPC does not reveal the size of its buffer, but with this threshold it reports when the buffer is empty.
         call.setOnReadyThreshold(1);
+    }
+
+    private static long estimateHeaderBytes(Metadata headers, @Nullable String authority) {
+        long sizeBytes = authority == null ? 0 : authority.length();
+        // The public accessors throw for names that HTTP/2 allows.
+        for (byte[] nameOrValue : InternalMetadata.serialize(headers)) {
+            sizeBytes += ARRAY_OVERHEAD_BYTES + nameOrValue.length;
+        }
+        return sizeBytes;
+    }
+
+    /** Reserves the keys of a wait in a queue until the call ends, or throws. A name above the key limit never waits. */
+    void reserveQueueKeys(int nameBytes) {
+        state.resizeOrThrow(state.getSizeBytes() + (long) NAME_COPY_COUNT * Math.min(nameBytes, Limits.MAX_KEY_BYTES));
     }
 
     /** Returns an empty reservation with this call's priority, which the caller must close. */
@@ -135,8 +162,26 @@ final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServerCall<
 
     /** Keeps the request reserved until {@code forwarding} completes, which a cancellation does not shorten. */
     void retainRequestUntil(CompletableFuture<?> forwarding) {
-        isRequestRetained = true;
-        Futures.onCompletion(forwarding, _ -> request.close(), _ -> request.close());
+        retainRequestDuring(forwarding);
+        releaseRequest();
+    }
+
+    /** Defers the effect of {@link #releaseRequest} until {@code step} completes. */
+    void retainRequestDuring(CompletableFuture<?> step) {
+        requestHolderCount++;
+        var _ = step.whenComplete((_, _) -> {
+            if (--requestHolderCount == 0 && isRequestReleased) {
+                request.close();
+            }
+        });
+    }
+
+    /** Declares that no further step needs the request. */
+    void releaseRequest() {
+        isRequestReleased = true;
+        if (requestHolderCount == 0) {
+            request.close();
+        }
     }
 
     /** Reserves {@code sizeBytes} for the next response, or throws. A unary call may repeat this while its response grows. */
@@ -180,8 +225,6 @@ final class EtcdCall<R> extends ForwardingServerCall.SimpleForwardingServerCall<
     void onStreamClosed() {
         state.close();
         responses.close();
-        if (!isRequestRetained) {
-            request.close();
-        }
+        releaseRequest();
     }
 }

@@ -53,13 +53,13 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
         name = queueName;
         callContext = callContext == null ? Context.current() : callContext;
         if (lease == 0) {
-            continueWith(
-                    LeaseCalls.grantLease(
-                            keyspace,
-                            Etcd.LeaseGrantRequest.newBuilder()
-                                    .setTtlSeconds(IMPLICIT_LEASE_TTL_SECONDS)
-                                    .build()),
-                    granted -> joinQueue(queueName, granted.getId(), value));
+            var grant = LeaseCalls.grantLease(
+                    keyspace,
+                    Etcd.LeaseGrantRequest.newBuilder()
+                            .setTtlSeconds(IMPLICIT_LEASE_TTL_SECONDS)
+                            .build());
+            call.retainRequestDuring(grant);
+            continueWith(grant, granted -> joinQueue(queueName, granted.getId(), value));
             return;
         }
         writeCandidate(
@@ -84,7 +84,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                 .addFailure(QueueCalls.selectKey(put.getKey()));
         CompletableFuture<CommandResult> write =
                 keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), requireNonNull(callContext));
-        call.retainRequestUntil(write);
+        call.retainRequestDuring(write);
         Futures.onCompletion(
                 write,
                 result -> {
@@ -94,14 +94,20 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
                             .getRange()
                             .getKeyValuesList();
                     if (!result.getTxn().getSucceeded()) {
+                        if (isEnded()) {
+                            return;
+                        }
                         KeyValue current = stored.isEmpty() ? KeyValue.getDefaultInstance() : stored.getFirst();
                         Compare.Builder next = condition.getModRevision() == 0
                                 ? Compare.newBuilder().setModRevision(current.getModRevision())
                                 : Compare.newBuilder().setCreateRevision(current.getCreateRevision());
-                        continueWith(call.confirmNotCancelled(), _ -> writeCandidate(put, next));
+                        CompletableFuture<Boolean> confirmation = call.confirmNotCancelled();
+                        call.retainRequestDuring(confirmation);
+                        continueWith(confirmation, _ -> writeCandidate(put, next));
                         return;
                     }
                     candidate = stored.getFirst();
+                    call.releaseRequest();
                     if (isEnded()) {
                         withdrawCandidate(false);
                     } else {
@@ -195,6 +201,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
 
         @Override
         void onRequest(Etcd.LockRequest request) {
+            call.reserveQueueKeys(request.getName().size());
             joinQueue(request.getName(), request.getLease(), ByteString.EMPTY);
         }
 
@@ -214,6 +221,7 @@ abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
 
         @Override
         void onRequest(Etcd.CampaignRequest request) {
+            call.reserveQueueKeys(request.getName().size());
             joinQueue(request.getName(), request.getLease(), request.getValue());
         }
 
