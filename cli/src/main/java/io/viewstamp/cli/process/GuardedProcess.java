@@ -106,8 +106,8 @@ public final class GuardedProcess {
             throws InterruptedException {
         Libc.becomeSubreaper();
         long marker = new SecureRandom().nextLong(MIN_MARKER, 2 * MIN_MARKER);
-        List<String> startCommand =
-                new ArrayList<>(List.of("setsid", "bash", "-c", START_SCRIPT, "viewstamp", Long.toString(marker)));
+        List<String> startCommand = new ArrayList<>(
+                List.of("setsid", "bash", "--norc", "-c", START_SCRIPT, "viewstamp", Long.toString(marker)));
         startCommand.addAll(command);
         Set<ProcessHandle> inheritedProcesses =
                 ProcessHandle.current().descendants().collect(Collectors.toSet());

@@ -92,6 +92,11 @@ final class Reaper {
                 environment.put("VIEWSTAMP_CALLER_" + name, value);
             }
         }
+        // The last shell would run this file before the watchdog exists, with the streams of the command.
+        String startupFile = environment.remove("BASH_ENV");
+        if (startupFile != null) {
+            environment.put("VIEWSTAMP_CALLER_BASH_ENV", startupFile);
+        }
         Map<String, String> commandEnvironment = new HashMap<>(environment);
         ProcessLocale.restoreCallerLocale(commandEnvironment);
         SHELL_VARIABLES.forEach(environment::remove);

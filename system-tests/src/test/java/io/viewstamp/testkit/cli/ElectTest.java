@@ -235,11 +235,15 @@ class ElectTest {
     @Test
     void continueSignalDoesNotStartAnUnguardedCommand(@TempDir Path directory) throws Exception {
         // The shell that becomes the command prints its pid, and waits for a line before it runs its script.
-        Path startupFile = Files.writeString(
-                directory.resolve("startup.sh"), "if [[ $0 == viewstamp ]]; then echo $$; read -r _; fi");
+        Path wrapper = Files.writeString(directory.resolve("bash"), """
+                #!/bin/sh
+                if [ "$4" = viewstamp ]; then echo $$; read -r line; fi
+                exec "$(PATH=${PATH#*:}; command -v bash)" "$@"
+                """);
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
         Path outputFile = directory.resolve("output");
         Process elect = cli.startThroughLauncher(
-                Map.of("BASH_ENV", startupFile.toString(), "OUTPUT_FILE", outputFile.toString()),
+                Map.of("PATH", directory + ":" + System.getenv("PATH"), "OUTPUT_FILE", outputFile.toString()),
                 "elect continued --ttl 60s -- touch \"$OUTPUT_FILE\"");
         long shellPid = Long.parseLong(CommandRunner.readLine(elect));
         Signal.STOP.sendToProcess(elect.pid());
@@ -313,6 +317,18 @@ class ElectTest {
                 variables, "elect environment -- printenv " + String.join(" ", variables.keySet()));
 
         assertThat(elect.inputReader().lines()).containsExactlyElementsOf(variables.values());
+        assertThat(elect.waitFor()).isZero();
+    }
+
+    @Test
+    void startupFileOfTheCallerDoesNotRunInTheStartScript(@TempDir Path directory) throws Exception {
+        Path startupFile =
+                Files.writeString(directory.resolve("startup.sh"), "if [[ $0 == viewstamp* ]]; then echo $0; fi");
+        Process elect = cli.startThroughLauncher(
+                Map.of("BASH_ENV", startupFile.toString(), "ENV", startupFile.toString()),
+                "elect startup-file -- printenv BASH_ENV ENV");
+
+        assertThat(elect.inputReader().lines()).containsExactly(startupFile.toString(), startupFile.toString());
         assertThat(elect.waitFor()).isZero();
     }
 
