@@ -315,6 +315,23 @@ class BlockingCallbackTest extends ScriptedTest implements ShardListener {
         assertThat(events).containsSubsequence("released 0", "released 1", "session closed");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resignationInsideACallbackReturnsAndFollowsTheRelease(boolean isSerial) {
+        ShardMembership membership = acquireShards(isSerial ? SERIAL : PARALLEL, 1);
+        int shard = isSerial ? 0 : 1;
+        callbackBody = event -> {
+            if (event.equals("acquired 1")) {
+                membership.getOwnership(shard).orElseThrow().resign();
+                events.add("returned");
+            }
+        };
+        grants.respond(createGrant("s/1", 10, false));
+        waitForEvent("resigned s/" + shard);
+
+        assertThat(events).containsSubsequence("returned", "released " + shard, "resigned s/" + shard);
+    }
+
     @Test
     void closeInsideTheOnLostOfAShardReturns() {
         acquireShards(SERIAL.withForcedRelease(false), 1)

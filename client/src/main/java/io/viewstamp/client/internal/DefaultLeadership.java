@@ -39,6 +39,11 @@ final class DefaultLeadership implements Leadership {
 
         /** True if an explicit resignation need not wait for the listeners, which may be its caller. */
         boolean resignsImmediately();
+
+        /** True if the current thread starts a blocking call in a callback for which the release must wait. */
+        default boolean isReleaseBlockedByCaller() {
+            return false;
+        }
     }
 
     private record Loss(LossReason reason, long timeNanos) {}
@@ -111,6 +116,11 @@ final class DefaultLeadership implements Leadership {
     @Override
     public CompletableFuture<Void> resignAsync() {
         requestLoss(LossReason.RESIGNED);
+        if (holder.isReleaseBlockedByCaller()) {
+            VoidFuture future = new VoidFuture(context.getResultExecutor());
+            future.finish(null);
+            return future;
+        }
         return session.runWithTimeout("the resignation from election '" + fencingToken.election() + "'", () -> {
             if (holder.resignsImmediately()) {
                 startRelease();

@@ -35,7 +35,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
         CANCELLED
     }
 
-    private static final ThreadLocal<@Nullable DefaultShardMembership> CALLBACK_MEMBERSHIP = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable ShardHolder> CALLBACK_HOLDER = new ThreadLocal<>();
 
     /** Exceeds the default timeout of a call, for which a callback's last write blocks in an outage. */
     private static final long MIN_BYPASS_MARGIN_NANOS = 15 * Durations.SECOND_NANOS;
@@ -98,8 +98,8 @@ final class ShardHolder implements DefaultLeadership.Holder {
 
     /** True while a callback of an {@code awaited} membership starts a blocking call, which would wait for itself. */
     static boolean isCallbackBlocking(Predicate<DefaultShardMembership> awaited) {
-        DefaultShardMembership current = CALLBACK_MEMBERSHIP.get();
-        return IoThreads.isStartingBlockingCall() && current != null && awaited.test(current);
+        ShardHolder current = CALLBACK_HOLDER.get();
+        return IoThreads.isStartingBlockingCall() && current != null && awaited.test(current.membership);
     }
 
     DefaultShardMembership getMembership() {
@@ -222,15 +222,23 @@ final class ShardHolder implements DefaultLeadership.Holder {
         return false;
     }
 
+    @Override
+    public boolean isReleaseBlockedByCaller() {
+        ShardHolder current = CALLBACK_HOLDER.get();
+        return IoThreads.isStartingBlockingCall()
+                && current != null
+                && (equals(current) || (isSerial && current.isSerial && listenerState.equals(current.listenerState)));
+    }
+
     private void submitCallbacks(Runnable callbacks) {
         ShardCallbackQueue.Task task = new ShardCallbackQueue.Task(() -> {
-            CALLBACK_MEMBERSHIP.set(membership);
+            CALLBACK_HOLDER.set(this);
             callbackThread.set(Thread.currentThread());
             try {
                 callbacks.run();
             } finally {
                 callbackThread.compareAndSet(Thread.currentThread(), null);
-                CALLBACK_MEMBERSHIP.remove();
+                CALLBACK_HOLDER.remove();
             }
         });
         latestTask = task;
