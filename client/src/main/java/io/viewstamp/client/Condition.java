@@ -8,7 +8,7 @@ import io.viewstamp.protocol.Compare;
 /** A precondition of a {@link Transaction}. Any other comparison can be passed as a {@link Compare}. */
 public record Condition(Compare compare) {
     public static Condition exists(String key) {
-        return exists(key.getBytes(UTF_8));
+        return exists(Utf8.requireEncodable(key).getBytes(UTF_8));
     }
 
     public static Condition exists(byte[] key) {
@@ -31,7 +31,7 @@ public record Condition(Compare compare) {
     }
 
     public static Condition modRevisionEquals(String key, long modRevision) {
-        return modRevisionEquals(ByteString.copyFromUtf8(key), modRevision);
+        return modRevisionEquals(Utf8.encodeString(key), modRevision);
     }
 
     /** Holds if {@code key} last changed at {@code modRevision}, where 0 stands for an absent key. */
@@ -41,7 +41,7 @@ public record Condition(Compare compare) {
     }
 
     public static Condition versionEquals(String key, long version) {
-        return versionEquals(key.getBytes(UTF_8), version);
+        return versionEquals(Utf8.requireEncodable(key).getBytes(UTF_8), version);
     }
 
     public static Condition versionEquals(byte[] key, long version) {
@@ -53,7 +53,7 @@ public record Condition(Compare compare) {
     }
 
     public static Condition valueEquals(String key, String value) {
-        return valueEquals(ByteString.copyFromUtf8(key), ByteString.copyFromUtf8(value));
+        return valueEquals(Utf8.encodeString(key), Utf8.encodeString(value));
     }
 
     public static Condition valueEquals(ByteString key, ByteString value) {

@@ -16,7 +16,7 @@ public record KeyRange(ByteString start, ByteString end) {
     }
 
     public static KeyRange key(String key) {
-        return key(ByteString.copyFromUtf8(key));
+        return key(Utf8.encodeString(key));
     }
 
     public static KeyRange key(byte[] key) {
@@ -28,7 +28,7 @@ public record KeyRange(ByteString start, ByteString end) {
     }
 
     public static KeyRange between(String start, String end) {
-        return new KeyRange(ByteString.copyFromUtf8(start), ByteString.copyFromUtf8(end));
+        return new KeyRange(Utf8.encodeString(start), Utf8.encodeString(end));
     }
 
     public static KeyRange between(byte[] start, byte[] end) {
@@ -36,7 +36,7 @@ public record KeyRange(ByteString start, ByteString end) {
     }
 
     public static KeyRange prefix(String prefix) {
-        return prefix(ByteString.copyFromUtf8(prefix));
+        return prefix(Utf8.encodeString(prefix));
     }
 
     public static KeyRange prefix(byte[] prefix) {
@@ -54,7 +54,7 @@ public record KeyRange(ByteString start, ByteString end) {
     }
 
     public KeyRange startAfter(String key) {
-        return startAfter(ByteString.copyFromUtf8(key));
+        return startAfter(Utf8.encodeString(key));
     }
 
     public KeyRange startAfter(byte[] key) {

@@ -1,6 +1,6 @@
 package io.viewstamp.client;
 
-import static com.google.protobuf.ByteString.copyFromUtf8;
+import static io.viewstamp.client.Utf8.encodeString;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
@@ -20,7 +20,7 @@ public interface KeyValueStore {
     }
 
     default CompletableFuture<Optional<Entry>> getAsync(String key) {
-        return getAsync(copyFromUtf8(key));
+        return getAsync(encodeString(key));
     }
 
     default Optional<Entry> get(ByteString key) {
@@ -32,7 +32,7 @@ public interface KeyValueStore {
     }
 
     default Optional<Entry> get(String key) {
-        return get(copyFromUtf8(key));
+        return get(encodeString(key));
     }
 
     /**
@@ -68,11 +68,11 @@ public interface KeyValueStore {
     }
 
     default CompletableFuture<Long> putAsync(String key, byte[] value) {
-        return putAsync(copyFromUtf8(key), ByteString.copyFrom(value));
+        return putAsync(encodeString(key), ByteString.copyFrom(value));
     }
 
     default CompletableFuture<Long> putAsync(String key, String value) {
-        return putAsync(copyFromUtf8(key), copyFromUtf8(value));
+        return putAsync(encodeString(key), encodeString(value));
     }
 
     default long put(ByteString key, ByteString value) {
@@ -84,11 +84,11 @@ public interface KeyValueStore {
     }
 
     default long put(String key, byte[] value) {
-        return put(copyFromUtf8(key), ByteString.copyFrom(value));
+        return put(encodeString(key), ByteString.copyFrom(value));
     }
 
     default long put(String key, String value) {
-        return put(copyFromUtf8(key), copyFromUtf8(value));
+        return put(encodeString(key), encodeString(value));
     }
 
     /** Stores {@code value} if the key's modification revision is {@code expectedRevision} (0 for an absent key). */
@@ -99,11 +99,11 @@ public interface KeyValueStore {
     }
 
     default CompletableFuture<CasResult> compareAndSetAsync(String key, byte[] value, long expectedRevision) {
-        return compareAndSetAsync(copyFromUtf8(key), ByteString.copyFrom(value), expectedRevision);
+        return compareAndSetAsync(encodeString(key), ByteString.copyFrom(value), expectedRevision);
     }
 
     default CompletableFuture<CasResult> compareAndSetAsync(String key, String value, long expectedRevision) {
-        return compareAndSetAsync(copyFromUtf8(key), copyFromUtf8(value), expectedRevision);
+        return compareAndSetAsync(encodeString(key), encodeString(value), expectedRevision);
     }
 
     default CasResult compareAndSet(ByteString key, ByteString value, long expectedRevision) {
@@ -115,11 +115,11 @@ public interface KeyValueStore {
     }
 
     default CasResult compareAndSet(String key, byte[] value, long expectedRevision) {
-        return compareAndSet(copyFromUtf8(key), ByteString.copyFrom(value), expectedRevision);
+        return compareAndSet(encodeString(key), ByteString.copyFrom(value), expectedRevision);
     }
 
     default CasResult compareAndSet(String key, String value, long expectedRevision) {
-        return compareAndSet(copyFromUtf8(key), copyFromUtf8(value), expectedRevision);
+        return compareAndSet(encodeString(key), encodeString(value), expectedRevision);
     }
 
     CompletableFuture<DeleteResult> deleteAsync(KeyRange range);

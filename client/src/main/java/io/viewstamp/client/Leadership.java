@@ -37,7 +37,7 @@ public interface Leadership extends AutoCloseable {
     CompletableFuture<Long> proclaimAsync(ByteString value);
 
     default CompletableFuture<Long> proclaimAsync(String value) {
-        return proclaimAsync(ByteString.copyFromUtf8(value));
+        return proclaimAsync(Utf8.encodeString(value));
     }
 
     default CompletableFuture<Long> proclaimAsync(byte[] value) {
@@ -45,12 +45,13 @@ public interface Leadership extends AutoCloseable {
     }
 
     default long proclaim(String value) {
-        return Blocking.call(() -> proclaimAsync(ByteString.copyFromUtf8(value)));
+        return Blocking.call(() -> proclaimAsync(Utf8.encodeString(value)));
     }
 
     /** Stops leading before it returns, then resigns. After a timeout the client keeps retrying in the background. */
     CompletableFuture<Void> resignAsync();
 
+    /** Inside a shard callback that delays this shard's {@code onReleased}, returns at once; the release follows. */
     default void resign() {
         Blocking.call(this::resignAsync);
     }

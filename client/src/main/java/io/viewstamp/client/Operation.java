@@ -26,11 +26,11 @@ public record Operation(TxnOperation operation) {
     }
 
     public static Operation put(String key, String value) {
-        return put(ByteString.copyFromUtf8(key), ByteString.copyFromUtf8(value));
+        return put(Utf8.encodeString(key), Utf8.encodeString(value));
     }
 
     public static Operation put(String key, byte[] value) {
-        return put(ByteString.copyFromUtf8(key), ByteString.copyFrom(value));
+        return put(Utf8.encodeString(key), ByteString.copyFrom(value));
     }
 
     public static Operation put(byte[] key, byte[] value) {

@@ -15,7 +15,7 @@ public interface PrefixCache extends AutoCloseable {
     }
 
     default Optional<Entry> get(String key) {
-        return get(ByteString.copyFromUtf8(key));
+        return get(Utf8.encodeString(key));
     }
 
     /** Returns all entries and their revision. */

@@ -34,7 +34,7 @@ public interface Session extends AutoCloseable {
     CompletableFuture<Leadership> campaignAsync(String election, ByteString value);
 
     default CompletableFuture<Leadership> campaignAsync(String election, String value) {
-        return campaignAsync(election, ByteString.copyFromUtf8(value));
+        return campaignAsync(election, Utf8.encodeString(value));
     }
 
     default CompletableFuture<Leadership> campaignAsync(String election, byte[] value) {
@@ -50,7 +50,7 @@ public interface Session extends AutoCloseable {
     CompletableFuture<Optional<Leadership>> tryCampaignAsync(String election, ByteString value, Duration timeout);
 
     default CompletableFuture<Optional<Leadership>> tryCampaignAsync(String election, String value, Duration timeout) {
-        return tryCampaignAsync(election, ByteString.copyFromUtf8(value), timeout);
+        return tryCampaignAsync(election, Utf8.encodeString(value), timeout);
     }
 
     default CompletableFuture<Optional<Leadership>> tryCampaignAsync(String election, byte[] value, Duration timeout) {
@@ -58,7 +58,7 @@ public interface Session extends AutoCloseable {
     }
 
     default Optional<Leadership> tryCampaign(String election, String value, Duration timeout) {
-        return Blocking.call(() -> tryCampaignAsync(election, ByteString.copyFromUtf8(value), timeout));
+        return Blocking.call(() -> tryCampaignAsync(election, Utf8.encodeString(value), timeout));
     }
 
     /**

@@ -22,6 +22,7 @@ import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.Subscription;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.client.TransactionResult;
+import io.viewstamp.client.Utf8;
 import io.viewstamp.client.Watch;
 import io.viewstamp.client.WatchListener;
 import io.viewstamp.client.core.call.Call;
@@ -222,8 +223,9 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<Optional<Leader>> getLeaderAsync(String election) {
-        GetLeaderRequest request =
-                GetLeaderRequest.newBuilder().setElection(election).build();
+        GetLeaderRequest request = GetLeaderRequest.newBuilder()
+                .setElection(Utf8.requireEncodable(election))
+                .build();
         return raw.read(
                 Request.newBuilder().setGetLeader(request), request, response -> Leader.from(response.getLeader()));
     }
@@ -264,8 +266,9 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<Subscription> observeShardSetAsync(String shardSet, StreamListener<ShardOwners> listener) {
-        ObserveShardSetRequest request =
-                ObserveShardSetRequest.newBuilder().setShardSet(shardSet).build();
+        ObserveShardSetRequest request = ObserveShardSetRequest.newBuilder()
+                .setShardSet(Utf8.requireEncodable(shardSet))
+                .build();
         ShardOwnersStream stream = new ShardOwnersStream(raw, request, ShardOwnersTable.adaptListener(listener));
         return stream.open(stream, request);
     }
@@ -279,8 +282,9 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<ShardSetInfo> getShardSetAsync(String shardSet) {
-        GetShardSetRequest request =
-                GetShardSetRequest.newBuilder().setShardSet(shardSet).build();
+        GetShardSetRequest request = GetShardSetRequest.newBuilder()
+                .setShardSet(Utf8.requireEncodable(shardSet))
+                .build();
         return raw.read(Request.newBuilder().setGetShardSet(request), request, Response::getGetShardSet);
     }
 

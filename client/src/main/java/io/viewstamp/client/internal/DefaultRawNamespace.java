@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.viewstamp.client.RawNamespace;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.Subscription;
+import io.viewstamp.client.Utf8;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.client.core.call.Call;
@@ -129,8 +130,9 @@ final class DefaultRawNamespace implements RawNamespace {
 
     @Override
     public CompletableFuture<Subscription> observeLeader(String election, StreamListener<LeaderInfo> listener) {
-        ObserveLeaderRequest request =
-                ObserveLeaderRequest.newBuilder().setElection(election).build();
+        ObserveLeaderRequest request = ObserveLeaderRequest.newBuilder()
+                .setElection(Utf8.requireEncodable(election))
+                .build();
         LeaderStream stream = new LeaderStream(this, request, listener);
         return stream.open(stream, request);
     }

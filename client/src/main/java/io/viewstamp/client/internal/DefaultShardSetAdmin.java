@@ -1,6 +1,7 @@
 package io.viewstamp.client.internal;
 
 import io.viewstamp.client.ShardSetAdmin;
+import io.viewstamp.client.Utf8;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest.Move;
@@ -18,13 +19,16 @@ record DefaultShardSetAdmin(String shardSet, Function<Command.Builder, Completab
     @Override
     public CompletableFuture<Long> moveShardAsync(int shard, String worker) {
         return executeRequest(ManageShardSetRequest.newBuilder()
-                .setMove(Move.newBuilder().setShard(shard).setWorker(worker)));
+                .setMove(Move.newBuilder().setShard(shard).setWorker(Utf8.requireEncodable(worker))));
     }
 
     @Override
     public CompletableFuture<Long> pinShardAsync(int shard, String worker) {
         return executeRequest(ManageShardSetRequest.newBuilder()
-                .setMove(Move.newBuilder().setShard(shard).setWorker(worker).setPin(true)));
+                .setMove(Move.newBuilder()
+                        .setShard(shard)
+                        .setWorker(Utf8.requireEncodable(worker))
+                        .setPin(true)));
     }
 
     @Override
@@ -34,20 +38,21 @@ record DefaultShardSetAdmin(String shardSet, Function<Command.Builder, Completab
 
     @Override
     public CompletableFuture<Long> drainWorkerAsync(String worker) {
-        return executeRequest(ManageShardSetRequest.newBuilder().setDrain(worker));
+        return executeRequest(ManageShardSetRequest.newBuilder().setDrain(Utf8.requireEncodable(worker)));
     }
 
     @Override
     public CompletableFuture<Long> resumeWorkerAsync(String worker) {
-        return executeRequest(ManageShardSetRequest.newBuilder().setResume(worker));
+        return executeRequest(ManageShardSetRequest.newBuilder().setResume(Utf8.requireEncodable(worker)));
     }
 
     @Override
     public CompletableFuture<Long> evictWorkerAsync(String worker) {
-        return executeRequest(ManageShardSetRequest.newBuilder().setEvict(worker));
+        return executeRequest(ManageShardSetRequest.newBuilder().setEvict(Utf8.requireEncodable(worker)));
     }
 
     private CompletableFuture<Long> executeRequest(ManageShardSetRequest.Builder request) {
-        return writer.apply(Command.newBuilder().setManageShardSet(request.setShardSet(shardSet)));
+        return writer.apply(
+                Command.newBuilder().setManageShardSet(request.setShardSet(Utf8.requireEncodable(shardSet))));
     }
 }

@@ -1,8 +1,8 @@
 package io.viewstamp.client.internal;
 
-import com.google.protobuf.ByteString;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.Utf8;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import java.util.Arrays;
 
@@ -19,7 +19,7 @@ final class ShardJoins {
         JoinShardSetRequest.Builder request = JoinShardSetRequest.newBuilder()
                 .setShardSet(shardSet)
                 .setShardCount(shardCount)
-                .setValue(ByteString.copyFromUtf8(workerName))
+                .setValue(Utf8.encodeString(workerName))
                 .setInstanceId(options.getInstanceId().orElse(""))
                 .setRejoinTimeoutMillis(options.getRejoinTimeout().toMillis())
                 .setAcceptsResize(options.isResizeAccepted())
