@@ -19,3 +19,7 @@ specialized decoder. One that removes a lease blocks its pipeline during a delay
 
 **Tests.** `EtcdFaultTest.pendingRangeDeletionKeepsALaterLock`, and in `ReacquisitionTest`: `lateRangeDeletionKeepsALaterAcquisition`, `longRangeDeletionChecksItsLastKey` and
 `rangeDelayAffectsOnlyEphemeralKeysInItsRange`. All fail without the fix.
+
+## Still open
+
+The range delays and their test were [removed after a regression](bug-etcd-range-transactions-starve.md). After two conflicts a range has no guard.

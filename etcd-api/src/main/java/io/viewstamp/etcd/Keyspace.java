@@ -129,13 +129,6 @@ final class Keyspace {
     }
 
     CompletableFuture<CommandResult> executeAfterGrantDelay(Command.Builder command, Context call) {
-        if (!command.hasMaxAcquisitionRevision()
-                && (command.hasTxn()
-                        || command.getPut().getSessionId() != 0
-                        || command.getPut().getKeepSession())) {
-            // With this field a range deletion's delay refuses the command, instead of blocking its shared pipeline.
-            command.setMaxAcquisitionRevision(Long.MAX_VALUE);
-        }
         CompletableFuture<CommandResult> result = new CompletableFuture<>();
         attemptCommand(command, call, result);
         return result;

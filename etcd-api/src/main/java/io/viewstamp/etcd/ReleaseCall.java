@@ -46,6 +46,9 @@ final class ReleaseCall {
     /** Leaves room for the enclosing comparisons within the limit of a transaction. */
     private static final int MAX_GUARDED_OPERATION_COUNT = 64;
 
+    /** After that a range is deleted without a limit, because each write of a leased key in it could cause another conflict. */
+    private static final int MAX_RANGE_CONFLICT_COUNT = 2;
+
     /** After that the primary delays conflicting acquisitions, which could otherwise prevent the release forever. */
     private static final int CONFLICT_COUNT_BEFORE_DELAY = 3;
 
@@ -374,7 +377,8 @@ final class ReleaseCall {
     private CompletableFuture<CommandResult> executeIfAwaited(Command.Builder command, long readRevision) {
         command.setMaxAcquisitionRevision(readRevision)
                 .setMaxConfirmationNumber(lastConfirmationNumber)
-                .setCountsOverwrites(conflictCount == 0);
+                .setCountsOverwrites(conflictCount == 0)
+                .setExemptsRanges(conflictCount >= MAX_RANGE_CONFLICT_COUNT);
         return call.confirmNotCancelled().thenCompose(_ -> {
             if (conflictCount >= CONFLICT_COUNT_BEFORE_DELAY) {
                 // The duration of several attempts, so that it covers the next one.

@@ -6,9 +6,7 @@ import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.PutRequest;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -19,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 final class AcquisitionDelays {
     private static final int MAX_DELAY_MILLIS = 2000;
     private static final int MAX_TARGET_COUNT = 4096;
-    private static final int MAX_RANGE_COUNT = 512;
-    private static final int MAX_RANGE_BYTES = 256 * 1024;
 
     /** Has the form of a refusal by {@link GrantDelay}, after which a node repeats an etcd call. */
     static final Failure REFUSAL = Failure.newBuilder()
@@ -41,12 +37,9 @@ final class AcquisitionDelays {
         }
     }
 
-    private record RangeDelay(KeyRange range, int sizeBytes, long deadlineNanos) {}
-
     private final ServiceContext context;
     private final NamespaceState state;
     private final Map<Target, Long> deadlinesNanos = new HashMap<>();
-    private final List<RangeDelay> rangeDelays = new ArrayList<>();
     private long lastAdditionNanos;
 
     AcquisitionDelays(ServiceContext context, NamespaceState state) {
@@ -54,21 +47,8 @@ final class AcquisitionDelays {
         this.state = state;
     }
 
-    /** Returns false if no put with {@code sessionId}, which is 0 for none, is delayed. */
-    boolean mayDelayPut(long sessionId) {
-        return (sessionId != 0 && isActive()) || hasRangeDelays();
-    }
-
-    private boolean hasRangeDelays() {
-        if (!rangeDelays.isEmpty()) {
-            long nowNanos = context.getNanoTime();
-            rangeDelays.removeIf(delay -> delay.deadlineNanos - nowNanos <= 0);
-        }
-        return !rangeDelays.isEmpty();
-    }
-
-    /** Returns false if no key or session has a delay. */
-    private boolean isActive() {
+    /** Returns false if no command is delayed. */
+    boolean isActive() {
         if (!deadlinesNanos.isEmpty()
                 && context.getNanoTime() - lastAdditionNanos >= TimeUnit.MILLISECONDS.toNanos(MAX_DELAY_MILLIS)) {
             deadlinesNanos.clear();
@@ -112,17 +92,6 @@ final class AcquisitionDelays {
                     && (isLongDelay || Records.getVersion(record) > 1)) {
                 addDelay(Target.forSession(Records.getSessionId(record)), deadlineNanos);
             }
-        } else {
-            addRangeDelay(deletion, deadlineNanos);
-        }
-    }
-
-    private void addRangeDelay(DeleteRangeRequest deletion, long deadlineNanos) {
-        KeyRange range = KeyRange.of(deletion.getKey(), deletion.getRangeEnd());
-        rangeDelays.removeIf(delay -> delay.deadlineNanos - deadlineNanos <= 0 && range.containsRange(delay.range));
-        int totalBytes = rangeDelays.stream().mapToInt(RangeDelay::sizeBytes).sum();
-        if (rangeDelays.size() < MAX_RANGE_COUNT && totalBytes < MAX_RANGE_BYTES) {
-            rangeDelays.add(new RangeDelay(range, deletion.getSerializedSize(), deadlineNanos));
         }
     }
 
@@ -137,19 +106,8 @@ final class AcquisitionDelays {
         return record == null ? 0 : Records.getSessionId(record);
     }
 
-    /**
-     * A command that requests a delay is exempt, or a transaction that deletes and puts would delay itself.
-     *
-     * @throws RequestException with OVERLOADED, after which a native client retries, if a range deletion delays a command
-     *     without max_acquisition_revision
-     */
+    /** A command that requests a delay is exempt, or a transaction that deletes and puts would delay itself. */
     boolean isCommandDelayed(Command command) {
-        if (hasRangeDelays() && command.getAcquisitionDelayMillis() == 0 && writesDelayedRange(command)) {
-            if (!command.hasMaxAcquisitionRevision()) {
-                throw RequestException.newOverloaded(REFUSAL.getMessage());
-            }
-            return true;
-        }
         if (!isActive() || command.getAcquisitionDelayMillis() != 0) {
             return false;
         }
@@ -160,20 +118,6 @@ final class AcquisitionDelays {
                             || getSessionId(put.getKey()) != Transaction.resolveSessionId(state, put));
         }
         return WriteAdmission.containsOperation(command.getTxn(), operation -> isPutDelayed(operation.getPut()));
-    }
-
-    private boolean writesDelayedRange(Command command) {
-        return command.hasPut()
-                ? hasRangeDelay(command.getPut())
-                : WriteAdmission.containsOperation(
-                        command.getTxn(), operation -> operation.hasPut() && hasRangeDelay(operation.getPut()));
-    }
-
-    /** Includes a plain overwrite, which counts as an acquisition once its session acquires a key outside the range again. */
-    private boolean hasRangeDelay(PutRequest put) {
-        byte[] key = put.getKey().toByteArray();
-        return (put.getSessionId() != 0 || getSessionId(put.getKey()) != 0)
-                && rangeDelays.stream().anyMatch(delay -> delay.range.containsKey(key));
     }
 
     private boolean isPutDelayed(PutRequest put) {

@@ -10,15 +10,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The last acquisitions whose keys a command may delete. Any ephemeral key may be a lock. */
-record AcquisitionLimit(long maxRevision, long maxConfirmationNumber, boolean countsOverwrites) {
-    static final AcquisitionLimit UNLIMITED = new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false);
+record AcquisitionLimit(long maxRevision, long maxConfirmationNumber, boolean countsOverwrites, boolean exemptsRanges) {
+    static final AcquisitionLimit UNLIMITED = new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false, false);
 
     static AcquisitionLimit fromCommand(NamespaceState state, Command command) {
         return command.hasMaxAcquisitionRevision() && state.hasFeatureLevel(3)
                 ? new AcquisitionLimit(
                         command.getMaxAcquisitionRevision(),
                         command.getMaxConfirmationNumber(),
-                        command.getCountsOverwrites())
+                        command.getCountsOverwrites(),
+                        command.getExemptsRanges())
                 : UNLIMITED;
     }
 
@@ -43,6 +44,9 @@ record AcquisitionLimit(long maxRevision, long maxConfirmationNumber, boolean co
         }
         if (request.getRangeEnd().isEmpty()) {
             checkKey(state, request.getKey());
+            return deletion;
+        }
+        if (exemptsRanges) {
             return deletion;
         }
         return new ResumableTask<>() {

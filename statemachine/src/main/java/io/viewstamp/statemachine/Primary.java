@@ -105,7 +105,7 @@ final class Primary {
     private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
         upgrade.raiseLevelIfSupported();
         if (decoded instanceof ClientRequest.Put put
-                && !acquisitionDelays.mayDelayPut(put.write().sessionId())
+                && (put.write().sessionId() == 0 || !acquisitionDelays.isActive())
                 && admission.hasRoomForKey(put.write())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);

@@ -287,7 +287,7 @@ class ReacquisitionTest {
     }
 
     @Test
-    void rangeDelayAffectsOnlyEphemeralKeysInItsRange() {
+    void rangeDeletionDelaysNoPut() {
         TestGroup group = TestGroup.createActive();
         long sessionId = group.openSession(60_000);
         group.execute(putEphemeral("lock/a", "", sessionId));
@@ -301,16 +301,8 @@ class ReacquisitionTest {
                 createPutWithKeptSession("lock/a"),
                 Requests.put("lock/a", ""));
         for (Command.Builder conflict : conflicts) {
-            assertThat(group.getFailureCode(conflict)).isEqualTo(FailureCode.OVERLOADED);
-            assertThat(group.call(write(conflict.clone().setMaxAcquisitionRevision(Long.MAX_VALUE)))
-                            .getFailure())
-                    .isEqualTo(AcquisitionDelays.REFUSAL);
+            assertThat(group.call(write(conflict)).hasWrite()).isTrue();
         }
-        group.execute(Requests.put("lock/persistent", ""));
-        group.execute(putEphemeral("other", "", sessionId));
-
-        group.advanceTime(500);
-        conflicts.forEach(group::execute);
     }
 
     @Test

@@ -668,6 +668,50 @@ class EtcdFaultTest {
         assertThat(deleteLockRange(client, usesTransaction)).isOne();
     }
 
+    @Test
+    void rangeReplacementSucceedsAlthoughAnotherCommitsDuringEachPing() {
+        Etcd.TxnRequest replacement = createRangeReplacement("lock/first");
+        Etcd.TxnRequest otherReplacement = createRangeReplacement("lock/other");
+        Runnable replaceRange = () -> client.call(EtcdMethods.TXN, otherReplacement);
+        replaceRange.run();
+
+        assertThat(runReleaseWithActions(
+                        caller -> caller.call(EtcdMethods.TXN, replacement),
+                        List.of(replaceRange, replaceRange, replaceRange)))
+                .as("a fourth PING")
+                .isFalse();
+
+        assertThat(keys.get("lock/first")).isPresent();
+        assertThat(keys.get("lock/other")).isEmpty();
+    }
+
+    /** Returns a transaction that puts {@code key} with a new lease, and deletes all other keys of the prefix lock/. */
+    private Etcd.TxnRequest createRangeReplacement(String key) {
+        Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+        txn.addSuccessBuilder()
+                .getDeleteRangeBuilder()
+                .setKey(copyFromUtf8("lock/"))
+                .setRangeEnd(copyFromUtf8(key));
+        txn.addSuccessBuilder().getPutBuilder().setKey(copyFromUtf8(key)).setLease(client.grantLease(600));
+        txn.addSuccessBuilder()
+                .getDeleteRangeBuilder()
+                .setKey(copyFromUtf8(key + "\0"))
+                .setRangeEnd(copyFromUtf8("lock0"));
+        return txn.build();
+    }
+
+    @Test
+    @ExpectedFailure("after two conflicts, a pending etcd range deletion deletes a lock that was acquired since")
+    void pendingRangeDeletionKeepsALaterLockAfterTwoConflicts() {
+        Etcd.LockRequest lock = createLockRequest();
+        Runnable acquire = () -> client.call(EtcdMethods.LOCK, lock);
+        acquire.run();
+
+        runReleaseWithActions(caller -> deleteLockRange(caller, false), List.of(acquire, acquire, acquire));
+
+        assertThat(keys.list("lock/").entries()).hasSize(1);
+    }
+
     private static long deleteLockRange(EtcdClient caller, boolean usesTransaction) {
         Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
         Etcd.DeleteRangeRequest deletion = txn.addSuccessBuilder()

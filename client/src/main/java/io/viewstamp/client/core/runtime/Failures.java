@@ -43,6 +43,7 @@ public final class Failures {
                     .clearMaxConfirmationNumber()
                     .clearAcquisitionDelayMillis()
                     .clearCountsOverwrites()
+                    .clearExemptsRanges()
                     .build()
                     .getSerializedSize();
         }
