@@ -6,9 +6,11 @@ node joined them, and a namespace was created there. Through the other side, `ba
 **Cause.** A list without the catalog counted as complete if fewer than three known nodes were absent, because a group has at least
 three members. The absent nodes can admit others.
 
-**Fix.** The list also needs replies from a majority of the catalog's members.
+**Fix.** The list also needs replies from a majority of the catalog's members. The first fix counted a member that had been wiped and
+had changed sides, as another tester (a model) showed; now only members with their state count.
 
-**Tests.** `StaleGossipTest.listIsIncompleteWhileTheMajorityOfTheCatalogCanAdmitNodes` failed without the fix.
+**Tests.** `StaleGossipTest.listIsIncompleteWhileTheMajorityOfTheCatalogCanAdmitNodes` and
+`wipedMemberOfTheCatalogDoesNotProveAListComplete` each failed without their fix.
 `listWithoutTheCatalogMergesAMajorityAndReportsItsLimit` asserted the wrong proof, and now asserts the refusal.
 
 **Cost.** Dead nodes cannot be distinguished from nodes behind a partition. So `backup --all` is also refused while a majority of

@@ -133,11 +133,12 @@ public final class GuardedProcess {
         }
     }
 
-    /** Returns {@code reaper} itself if it exits first. */
+    /** Ignores a stop before {@code setsid}, when no signal to the group would arrive. Returns {@code reaper} itself if it exits first. */
     private static ProcessHandle waitForStoppedChild(Process reaper) throws InterruptedException {
         while (!reaper.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-            Optional<ProcessHandle> child =
-                    reaper.children().filter(GuardedProcess::isStopped).findAny();
+            Optional<ProcessHandle> child = reaper.children()
+                    .filter(shell -> Libc.getSessionId(shell.pid()) == shell.pid() && isStopped(shell))
+                    .findAny();
             if (child.isPresent()) {
                 return child.get();
             }

@@ -35,6 +35,19 @@ class StaleGossipTest {
     }
 
     @Test
+    void listWithoutTheCatalogIsCompleteIfEveryNodeReplies() {
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        List.of("n1", "n2").forEach(node -> cluster.addNode(node, List.of("n3")));
+        cluster.runForMillis(10_000);
+
+        NamespaceList list = cluster.run("n6", Requests.list()).getNamespaces();
+
+        assertThat(cluster.getStatus("n6").getCatalog().getServing()).isFalse();
+        assertThat(list.getNamespacesList()).map(Route::getNamespace).containsExactly("default");
+        assertThat(list.getIncompleteReason()).isEmpty();
+    }
+
+    @Test
     void listIsIncompleteWhileTheMajorityOfTheCatalogCanAdmitNodes() {
         cluster.partition("n3", "n4", "n5", "n6");
         cluster.addNode("n7", List.of("n1"));
@@ -46,6 +59,16 @@ class StaleGossipTest {
 
         assertThat(list.getNamespacesList()).map(Route::getNamespace).containsExactly("default");
         assertThat(list.getIncompleteReason()).contains("[n1, n2]");
+    }
+
+    @Test
+    void wipedMemberOfTheCatalogDoesNotProveAListComplete() {
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).kill());
+        cluster.addNode("n2", List.of("n3"));
+        cluster.runForMillis(10_000);
+
+        assertThat(cluster.run("n6", Requests.list()).getNamespaces().getIncompleteReason())
+                .contains("[n1]");
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -261,6 +262,33 @@ class ElectTest {
         Signal.CONT.sendToProcess(elect.pid());
         assertThat(elect.waitFor()).isZero();
         assertThat(outputFile).exists();
+    }
+
+    @Test
+    void commandStartsAfterAStopBeforeItsSessionExists(@TempDir Path directory) throws Exception {
+        Path wrapper = Files.writeString(directory.resolve("setsid"), """
+                #!/bin/sh
+                case "$*" in bash*"exit 7") echo $$; kill -STOP $$ ;; esac
+                exec "$(PATH=$CALLER_PATH; command -v setsid)" "$@"
+                """);
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+        String path = System.getenv("PATH");
+        Process elect = cli.startThroughLauncher(
+                Map.of("PATH", directory + ":" + path, "CALLER_PATH", path),
+                "elect stopped-early --ttl 60s -- sh -c 'exit 7'");
+        long shellPid = Long.parseLong(CommandRunner.readLine(elect));
+        try {
+            Polling.waitUntil("the shell to stop", CommandRunner.TIMEOUT, () -> isStopped(shellPid));
+            // The JVM polls for a stopped child meanwhile.
+            assertThat(elect.waitFor(1, TimeUnit.SECONDS)).isFalse();
+
+            Signal.CONT.sendToProcess(shellPid);
+
+            assertThat(elect.waitFor(CommandRunner.TIMEOUT)).isTrue();
+            assertThat(elect.exitValue()).isEqualTo(7);
+        } finally {
+            elect.descendants().forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     private static boolean isStopped(long pid) {

@@ -74,10 +74,19 @@ public final class StatusReporter {
                                 || context.directory().findDescriptor(replica.getGroupId()) == null))
                 .count();
         return unresponsiveNodes.isEmpty()
-                        || (unresponsiveNodes.size() + uninformedCount < MIN_GROUP_SIZE
-                                && survey.hasMajority(context.requireCatalog().members()))
+                        || (unresponsiveNodes.size() + uninformedCount < MIN_GROUP_SIZE && hasCatalogMajority(survey))
                 ? ""
                 : "neither the catalog nor the nodes " + unresponsiveNodes + " replied";
+    }
+
+    /** A member that has lost its state may have been part of an unresponsive majority. */
+    private boolean hasCatalogMajority(ClusterSurvey survey) {
+        GroupDescriptor catalog = context.requireCatalog();
+        long intactCount = catalog.members().stream()
+                .filter(node -> survey.getRunningReplicas(node).stream()
+                        .anyMatch(replica -> replica.getGroupId() == catalog.groupId() && !replica.getStateLost()))
+                .count();
+        return 2 * intactCount > catalog.members().size();
     }
 
     /** Continues a sentence whose subject is a rebuilt catalog. */
