@@ -6,8 +6,7 @@
 **Cause.** A rebuilt catalog [waited for absent nodes](bug-two-groups-after-catalog-recovery.md) only for unknown names, and trusted any descriptor from gossip.
 
 **Fix.** It refuses the forced recovery of an inherited group, and its deletion as lost, until every node outside that group has replied or is removed. Absent members do not count: the command declares them lost.
-If they are its majority, one further node may be absent, because it alone is no majority of a later group.
-`status` still prints the remedy, which is then refused with the names of the absent nodes.
+An exception for one further node [was wrong](bug-one-absent-node-hides-later-group.md). `status` names the absent nodes beside the remedy.
 
 **Test.** `CatalogRecoveryTest.obsoleteGroupIsNotReplacedWhileAbsentNodesMayHaveItsSuccessor`, which failed before.
 

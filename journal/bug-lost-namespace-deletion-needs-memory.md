@@ -10,4 +10,4 @@ counts the TTL of every session with which one of them could acquire a lock. Ign
 **Tests.** `DisasterRecoveryTest.lostNamespaceIsDeletedWithoutMemoryForACopy` and `LockReplacementTest.deletionWaitsForAnUncommittedLockOfASurvivorWithoutMemoryForACopy` failed before.
 `LifecycleTest.upperBoundOfTheSuccessorDelayCountsOnlyPossibleLocks` covers the kinds of command.
 
-**Cost.** One more kind of call. Such a deletion can wait longer than necessary, as for a lock attempt that would have failed.
+**Cost.** One more kind of call. Such a deletion can wait longer than necessary, as for a lock attempt that would have failed. A bound above 5 minutes [needs the copy again](bug-estimated-deletion-waits-for-data-lease.md).

@@ -15,4 +15,5 @@ They may also be those of a deposed primary. So the replica reports `lacks_epoch
 
 **Test.** `MissedEpochSurvivorTest.survivorKeepsItsLastExecutedWrite` failed without the fix, and `longerLogOfADeposedPrimaryLosesToAnExecutedWrite` without the new field.
 
-**Cost.** A new optional field between nodes. A catalog primary of an earlier release ignores it, and can prefer a deposed primary's longer log if all survivors lack the epoch's start.
+**Cost.** A new optional field between nodes. A catalog primary of an earlier release ignores it, and could prefer a deposed primary's longer log. So such a survivor with uncommitted entries
+refuses its export until that primary is upgraded. The test `survivorRefusesTheForcedRecoveryOfAnOutdatedCatalog` failed without the refusal.

@@ -7,6 +7,7 @@
 **Fix.** Every delay above the minimum of 60 s is gossiped before the commit, and each change of a group's target entry keeps its other fields.
 
 **Limits.** A node of 0.2.0 or earlier that handles a move still erases the delay, and a catalog's primary of such a release publishes none.
+`ObsoleteStateTest.targetOfAnEarlierReleaseKeepsTheActivationDelay` is expected to fail.
 
 **Test.** `LockReplacementTest.recoveredCatalogKeepsTheDelayOfALostActivation`, which failed before in both cases.
 

@@ -10,7 +10,8 @@ The former addresses of replaced members receive the descriptors of their delete
 one-way: neither side treats the other as a connected peer. The returning process then has no catalog, and answers `UNAVAILABLE`. An empty node at that address does not join.
 
 **Limits.** The time until the first message stays open, as for a ping. A node of this release must have seen both addresses. A returning process that itself reaches a current node, or runs 0.2.0 or
-earlier and connects back, can still supersede its successor, as any second process with one name does.
+earlier and connects back, can still supersede its successor, as any second process with one name does. In `DisasterRecoveryTest.returningMembersDoNotSupersedeTheirSuccessors`, which is
+expected to fail, two do so, and both groups then report lost state. No fix was tried: a node may also return to an earlier address on purpose.
 
 **Tests.** `DisasterRecoveryTest.replacedMembersWithReusedNamesRefuseClients` failed before, and also checks that the successors keep serving. See also its `emptyNodeAtTheFormerAddressOfAReplacedMemberDoesNotJoin`.
 

@@ -82,7 +82,10 @@ final class CallHandler {
                         .thenApply(survey -> reply.setSurvey(addControlState(survey)));
             case EXPORT_KEYS -> {
                 OutdatedCatalogGuard.checkForcedRecovery(context, sender, FailureCode.FAILED_PRECONDITION);
-                yield exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
+                yield outdatedCatalogGuard
+                        .checkExport(sender, call.getExportKeys().getGroupId(), dataPlane)
+                        .thenCompose(_ -> exporter.exportPage(call.getExportKeys()))
+                        .thenApply(reply::setKeys);
             }
             case DESCRIBE_GROUP_ID ->
                 exporter.describeCopy(call.getDescribeGroupId()).thenApply(reply::setGroupInfo);

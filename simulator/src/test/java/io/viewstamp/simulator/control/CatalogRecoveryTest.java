@@ -11,6 +11,7 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.simulator.runtime.Scheduler;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,10 +111,53 @@ class CatalogRecoveryTest {
             assertThat(cluster.runExpectingFailure("n5", request, FailureCode.FAILED_PRECONDITION))
                     .contains("[n3, n4]", "node remove");
         }
+        assertThat(cluster.getStatus("n5", "orders").getWaitingFor()).contains("until you start or remove n3, n4");
 
         List.of("n3", "n4").forEach(node -> cluster.getNode(node).start());
         cluster.waitUntilHealthy("orders");
         assertThat(cluster.getValues(groupId, "key")).containsExactly("current");
+    }
+
+    @Test
+    void obsoleteGroupIsNotReplacedWhileOneOtherNodeIsAbsent() {
+        assertWriteSurvivesOnAbsentNodes("n3", "n6");
+    }
+
+    @Test
+    @ExpectedFailure("A recovered catalog does not await nodes that joined while its survivors were down")
+    void obsoleteGroupIsNotReplacedWhileUnknownNodesHaveItsSuccessor() {
+        assertWriteSurvivesOnAbsentNodes("n6", "n7");
+    }
+
+    /** The obsolete member n5 and the node n4 miss the join of n6 and n7. */
+    private void assertWriteSurvivesOnAbsentNodes(String firstNode, String secondNode) {
+        long groupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n5"))
+                .getRoute()
+                .getGroupId();
+        cluster.put(groupId, "key", "obsolete");
+        cluster.runForMillis(2_000);
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).kill());
+        List.of("n6", "n7").forEach(node -> cluster.addNode(node, List.of("n1")));
+        cluster.runForMillis(3_000);
+        cluster.run("n1", Requests.move("orders", firstNode, secondNode, "n1"));
+        cluster.put(groupId, "key", "current");
+        cluster.runForMillis(2_000);
+        List.of("n1", "n2", "n3", "n6", "n7")
+                .forEach(node -> cluster.getNode(node).kill());
+        List.of("n4", "n5").forEach(node -> cluster.getNode(node).start());
+        List.of("n8", "n9").forEach(node -> cluster.addNode(node, List.of("n5")));
+        if (!firstNode.equals("n3")) {
+            cluster.addNode("n3", List.of("n5"));
+        }
+        cluster.runForMillis(10_000);
+        cluster.run("n5", Requests.forceRecovery("_catalog"));
+
+        cluster.await(cluster.sendAdmin("n5", Requests.forceRecovery("orders")));
+
+        List.of(firstNode, secondNode).forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(20_000);
+        assertThat(cluster.getValues(cluster.getStatus("n5", "orders").getGroupId(), "key"))
+                .containsExactly("current");
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RangeResponse;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.server.budget.ResourceLimits;
+import io.viewstamp.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -432,6 +433,21 @@ class DisasterRecoveryTest {
                 .as("the current group refuses")
                 .isFalse();
         assertThat(cluster.getStatus("n1-successor").getNodesList())
+                .map(NodeStatus::getAddress)
+                .filteredOn(address -> address.contains("successor"))
+                .hasSize(2);
+    }
+
+    @Test
+    @ExpectedFailure("A replaced node that returns takes its name back from its successor")
+    void returningMembersDoNotSupersedeTheirSuccessors() {
+        ScriptedCluster cluster = ScriptedCluster.startInitialized(3, 1);
+        var _ = recoverWithReusedNames(cluster);
+
+        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
+        cluster.runForMillis(20_000);
+
+        assertThat(cluster.getStatus("n3").getNodesList())
                 .map(NodeStatus::getAddress)
                 .filteredOn(address -> address.contains("successor"))
                 .hasSize(2);

@@ -384,7 +384,9 @@ class ForcedRecoveryTest {
         cluster.runForMillis(1_000);
         List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
         cluster.runForMillis(10_000);
-        List.of("_catalog", "default").forEach(name -> cluster.run("n4", Requests.forceRecovery(name)));
+        cluster.run("n4", Requests.forceRecovery("_catalog"));
+        cluster.run("n4", Requests.remove("n3", false));
+        cluster.run("n4", Requests.forceRecovery("default"));
 
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
     }
@@ -431,7 +433,9 @@ class ForcedRecoveryTest {
         List.of("n1", "n2", "n3").forEach(node -> cluster.getNode(node).kill());
         cluster.addNode("n7", List.of("n4"));
         cluster.runForMillis(10_000);
-        List.of("_catalog", "default").forEach(name -> cluster.run("n4", Requests.forceRecovery(name)));
+        cluster.run("n4", Requests.forceRecovery("_catalog"));
+        cluster.run("n4", Requests.remove("n1", false));
+        cluster.run("n4", Requests.forceRecovery("default"));
         cluster.getNode("n6").kill();
         assertRefusalBehindPartition(cluster, groupId, "n1", "n2", "n3");
         return groupId;

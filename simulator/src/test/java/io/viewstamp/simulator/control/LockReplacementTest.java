@@ -129,7 +129,7 @@ class LockReplacementTest {
         cluster.put(groupId, "key", "value");
 
         assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
-                .contains("lock_delay_millis=" + TTL_MILLIS);
+                .contains("lock_delay_millis=" + TTL_MILLIS, "viewstamp delete -n orders --prefix");
 
         assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
         cluster.runForMillis(TTL_MILLIS + 30_000);
@@ -239,16 +239,68 @@ class LockReplacementTest {
     }
 
     @Test
+    @ExpectedFailure("Without memory for a copy, a deletion is refused if an uncommitted lock may last over 5 minutes")
     void deletionWaitsForAnUncommittedLockOfASurvivorWithoutMemoryForACopy() {
+        assertThat(tryLock(createLargeNamespace(), "truck/%x")).isTrue();
+        restartSurvivorWithoutMemoryForACopy();
+
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
+    }
+
+    @Test
+    void deletionWithoutACopyWaitsForAnUncommittedSession() {
+        Command.Builder open = Command.newBuilder();
+        open.getOpenSessionBuilder().setSessionId(nextLeaseId).setTtlMillis(Limits.MAX_LOCK_TTL_MILLIS);
+        long groupId = createLargeNamespace();
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, Requests.write(open)));
+        restartSurvivorWithoutMemoryForACopy();
+
+        assertThat(measureDeletionMillis()).isGreaterThan(Limits.MAX_LOCK_TTL_MILLIS);
+    }
+
+    @Test
+    void deletionWithoutACopyWaitsForACommittedLock() {
+        long groupId = createLargeNamespace();
+        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+        cluster.put(groupId, "key", "value");
+        restartSurvivorWithoutMemoryForACopy();
+
+        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"data, 60000", "/locks/truck, 400000"})
+    void deletionNeedsACopyIfAnUncommittedEntryMayBeALongLock(String key, long expectedMillis) {
+        long groupId = createLargeNamespace();
+        Command.Builder txn = Command.newBuilder();
+        txn.getTxnBuilder()
+                .addSuccessBuilder()
+                .getPutBuilder()
+                .setKey(ByteString.copyFromUtf8(key))
+                .setSessionId(nextLeaseId);
+        assertThat(tryLock(groupId, "services/instance")).as("a plain put").isTrue();
+        ScriptedCluster.requireSuccess(cluster.callGroup(groupId, Requests.write(txn)));
+        restartSurvivorWithoutMemoryForACopy();
+
+        assertThat(cluster.runExpectingFailure("n1", Requests.delete("orders"), FailureCode.QUOTA_EXCEEDED))
+                .contains("-Xmx");
+
+        cluster.getNode("n4").setLimits(new ResourceLimits(1 << 26, 1 << 24, 1 << 24, 1000));
+        restartPrimaryAsOnlySurvivor();
+        assertThat(measureDeletionMillis()).isBetween(expectedMillis, expectedMillis * 5 / 4);
+    }
+
+    private long createLargeNamespace() {
         long groupId = createNamespaceApartFromCatalog();
         IntStream.range(0, 20).forEach(index -> cluster.put(groupId, "key" + index, "v".repeat(100_000)));
-        assertThat(tryLock(groupId, "truck/%x")).isTrue();
+        return groupId;
+    }
+
+    private void restartSurvivorWithoutMemoryForACopy() {
         List.of("n4", "n5", "n6")
                 .forEach(node -> cluster.getNode(node).setLimits(new ResourceLimits(4 << 20, 1 << 24, 1 << 24, 1000)));
         restartPrimaryAsOnlySurvivor();
         cluster.runExpectingFailure("n1", Requests.forceRecovery("orders"), FailureCode.QUOTA_EXCEEDED);
-
-        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
     }
 
     @Test

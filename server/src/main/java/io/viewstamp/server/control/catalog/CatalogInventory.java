@@ -114,12 +114,8 @@ final class CatalogInventory {
      * not count, because a forced recovery declares them lost.
      */
     void checkReplaceable(GroupDescriptor group) {
-        List<String> awaitedNodes = getAwaitedNodes();
-        long absentMemberCount =
-                group.members().stream().filter(awaitedNodes::contains).count();
-        // Once the operator has declared a majority lost, one further node cannot be the majority of any group.
-        int maxOtherCount = 2 * absentMemberCount > group.members().size() ? 1 : 0;
-        if (store.isInherited(group.groupId()) && awaitedNodes.size() - absentMemberCount > maxOtherCount) {
+        // One absent node can form a majority with a later node that this catalog does not know.
+        if (store.isInherited(group.groupId()) && !group.members().containsAll(getAwaitedNodes())) {
             throw new ControlException(
                     FailureCode.FAILED_PRECONDITION,
                     "absent nodes may have a later state of namespace " + group.namespace() + ": "

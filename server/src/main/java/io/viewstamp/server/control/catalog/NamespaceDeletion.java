@@ -130,7 +130,8 @@ final class NamespaceDeletion {
                     "namespace " + namespace + " still waits for earlier locks (lock_delay_millis=" + delayMillis
                             + "), so a deletion would make its name unusable for "
                             + NamespaceLifecycle.addClockDrift(Math.min(delayMillis, Limits.MAX_GRANT_DELAY_MILLIS))
-                            + " ms; repeat it after that delay, or delete all keys first to accept the outage");
+                            + " ms; repeat it after that delay, or accept the outage and first delete all keys,"
+                            + " one prefix at a time: viewstamp delete -n " + namespace + " --prefix PREFIX");
         }
     }
 

@@ -5,11 +5,16 @@ import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
+import io.viewstamp.server.api.LocalReports;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlException;
+import io.viewstamp.server.control.rpc.ControlProto.Survey;
+import io.viewstamp.server.control.rpc.Futures;
+import io.viewstamp.server.control.status.ClusterSurvey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A group of feature level 1 accepts locks during its grant delay, and only a catalog's primary of level 3 delays the
@@ -34,6 +39,29 @@ public final class OutdatedCatalogGuard {
                             + " could give a lock a second holder, because the nodes " + nodes
                             + " have feature level 1; upgrade them, or remove those that are gone");
         }
+    }
+
+    /** Fails if {@code primary} ignores {@code lacks_epoch_start}, and so may have chosen the log of a deposed primary. */
+    public CompletableFuture<?> checkExport(String primary, long groupId, LocalReports reports) {
+        String ownNode = context.identity().name();
+        if (isUpgraded(context, primary) || !isUpgraded(context, ownNode)) {
+            return Futures.completeEmpty();
+        }
+        return ClusterSurvey.answer(
+                        context,
+                        reports,
+                        Survey.newBuilder().addGroupIds(groupId).build())
+                .thenAccept(reply -> {
+                    if (reply.getReplicasList().stream()
+                            .anyMatch(replica -> replica.getLacksEpochStart()
+                                    && replica.getOpNumber() > replica.getCommitNumber())) {
+                        throw new ControlException(
+                                FailureCode.FAILED_PRECONDITION,
+                                "the survivor " + ownNode
+                                        + " has missed a change of members, so an earlier release cannot rank its log;"
+                                        + " first upgrade the catalog's primary " + primary);
+                    }
+                });
     }
 
     /** Fails with UNAVAILABLE until the grant delay of an activation has elapsed. {@code primary} repeats the request. */

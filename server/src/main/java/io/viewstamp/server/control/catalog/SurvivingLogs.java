@@ -3,6 +3,7 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
@@ -79,7 +80,8 @@ final class SurvivingLogs {
 
     /**
      * As {@link #describeLog}, for a deletion. Without memory for a copy, the successor delay is an upper bound, and the revision is
-     * the committed one, which {@link ForcedRecovery#LOST_REVISION_MARGIN} raises above the uncommitted entries.
+     * the committed one, which {@link ForcedRecovery#LOST_REVISION_MARGIN} raises above the uncommitted entries. A bound
+     * above both the committed delay and {@link Limits#MAX_LOCK_TTL_MILLIS} needs the copy.
      */
     static CompletableFuture<NamespaceInfo> describeOrEstimateLog(
             ControlContext context, String node, ReplicaState replica) {
@@ -89,9 +91,17 @@ final class SurvivingLogs {
             }
             return context.rpc()
                     .call(node, Call.newBuilder().setEstimateGroupId(replica.getGroupId()), COPY_TIMEOUT_MILLIS)
-                    .thenApply(reply -> replica.getInfo().toBuilder()
-                            .mergeFrom(reply.getGroupInfo())
-                            .build());
+                    .thenApply(reply -> {
+                        NamespaceInfo committed = replica.getInfo();
+                        if (reply.getGroupInfo().getSuccessorDelayMillis()
+                                > Math.max(committed.getSuccessorDelayMillis(), Limits.MAX_LOCK_TTL_MILLIS)) {
+                            // The bound may be the TTL of data, for which the name must not become unusable.
+                            throw failure;
+                        }
+                        return committed.toBuilder()
+                                .mergeFrom(reply.getGroupInfo())
+                                .build();
+                    });
         });
     }
 

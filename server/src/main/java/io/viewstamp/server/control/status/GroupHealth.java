@@ -229,6 +229,14 @@ public final class GroupHealth {
                                     + " so run it only if that data is permanently lost")
                     .setRemedy(forceCommand);
         }
+        List<String> awaitedNodes = survey.getAwaitedNodes().stream()
+                .filter(node -> !members.contains(node))
+                .toList();
+        if (status.getRemedy().equals(forceCommand) && !awaitedNodes.isEmpty()) {
+            status.setWaitingFor(
+                    status.getWaitingFor() + "; the recovered catalog can refuse the remedy until you start or remove "
+                            + String.join(", ", awaitedNodes));
+        }
     }
 
     private boolean isUnresponsive(String node) {
