@@ -378,7 +378,8 @@ final class ReleaseCall {
         command.setMaxAcquisitionRevision(readRevision)
                 .setMaxConfirmationNumber(lastConfirmationNumber)
                 .setCountsOverwrites(conflictCount == 0)
-                .setExemptsRanges(conflictCount >= MAX_RANGE_CONFLICT_COUNT);
+                .setExemptsRanges(conflictCount >= MAX_RANGE_CONFLICT_COUNT)
+                .setIgnoresEvictedDetachments(conflictCount >= CONFLICT_COUNT_BEFORE_DELAY);
         return call.confirmNotCancelled().thenCompose(_ -> {
             if (conflictCount >= CONFLICT_COUNT_BEFORE_DELAY) {
                 // The duration of several attempts, so that it covers the next one.

@@ -10,8 +10,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The last acquisitions whose keys a command may delete. Any ephemeral key may be a lock. */
-record AcquisitionLimit(long maxRevision, long maxConfirmationNumber, boolean countsOverwrites, boolean exemptsRanges) {
-    static final AcquisitionLimit UNLIMITED = new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false, false);
+record AcquisitionLimit(
+        long maxRevision,
+        long maxConfirmationNumber,
+        boolean countsOverwrites,
+        boolean exemptsRanges,
+        boolean ignoresEvictedDetachments) {
+    static final AcquisitionLimit UNLIMITED = new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false, false, false);
 
     static AcquisitionLimit fromCommand(NamespaceState state, Command command) {
         return command.hasMaxAcquisitionRevision() && state.hasFeatureLevel(3)
@@ -19,7 +24,8 @@ record AcquisitionLimit(long maxRevision, long maxConfirmationNumber, boolean co
                         command.getMaxAcquisitionRevision(),
                         command.getMaxConfirmationNumber(),
                         command.getCountsOverwrites(),
-                        command.getExemptsRanges())
+                        command.getExemptsRanges(),
+                        command.getIgnoresEvictedDetachments())
                 : UNLIMITED;
     }
 
@@ -86,7 +92,9 @@ record AcquisitionLimit(long maxRevision, long maxConfirmationNumber, boolean co
         Session session = state.sessions.findSession(Records.getSessionId(record), 0);
         if (session == null) {
             long minRevision = Math.max(maxRevision, Records.getCreateRevision(record));
-            return modRevision > minRevision && state.sessions.detachmentRevisions.getUpperBound(key) > minRevision;
+            return modRevision > minRevision
+                    && state.sessions.detachmentRevisions.getUpperBound(key) > minRevision
+                    && (!ignoresEvictedDetachments || state.sessions.detachmentRevisions.containsKey(key));
         }
         return (countsOverwrites ? modRevision : Transaction.computeAcquisitionRevision(state, record)) > maxRevision
                 || (session.confirmationNumber > maxConfirmationNumber

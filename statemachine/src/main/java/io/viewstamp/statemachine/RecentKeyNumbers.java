@@ -31,6 +31,10 @@ final class RecentKeyNumbers {
         }
     }
 
+    boolean containsKey(ByteString key) {
+        return numbersByKeyHash.containsKey(computeHash(key));
+    }
+
     long getUpperBound(ByteString key) {
         return numbersByKeyHash.isEmpty() ? 0 : numbersByKeyHash.getOrDefault(computeHash(key), maxEvictedNumber);
     }

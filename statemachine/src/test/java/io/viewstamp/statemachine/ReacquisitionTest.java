@@ -258,6 +258,34 @@ class ReacquisitionTest {
     }
 
     @Test
+    void contendedReleaseKeepsADetachedKey() {
+        assertThat(runContendedReleaseAfterDetachments(0)).isEqualTo(FailureCode.FENCED);
+    }
+
+    @Test
+    @ExpectedFailure("after three conflicts, a late etcd release deletes a key that was detached before 512 others")
+    void contendedReleaseKeepsAKeyWhoseDetachmentWasEvicted() {
+        assertThat(runContendedReleaseAfterDetachments(512)).isEqualTo(FailureCode.FENCED);
+    }
+
+    private static FailureCode runContendedReleaseAfterDetachments(int otherKeyCount) {
+        TestGroup group = TestGroup.createActive();
+        long sessionId = group.openSession(60_000);
+        long revision = group.execute(putEphemeral("key", "", sessionId)).getRevision();
+        group.execute(putEphemeral("key", "", 0));
+        for (int index = 0; index < otherKeyCount; index++) {
+            group.execute(putEphemeral("other" + index, "", sessionId));
+            group.execute(putEphemeral("other" + index, "", 0));
+        }
+        return group.call(write(delete("key", "")
+                        .setMaxAcquisitionRevision(revision)
+                        .setExemptsRanges(true)
+                        .setIgnoresEvictedDetachments(true)))
+                .getFailure()
+                .getCode();
+    }
+
+    @Test
     void keyThatNeverHadASessionFencesNoDeletion() {
         TestGroup group = TestGroup.createActive();
         List.of("data1", "data2").forEach(key -> group.execute(Requests.put(key, "")));

@@ -712,6 +712,39 @@ class EtcdFaultTest {
         assertThat(keys.list("lock/").entries()).hasSize(1);
     }
 
+    @Test
+    void detachmentsOfOtherKeysDoNotStarveADeletion() {
+        long lease = client.grantLease(600);
+        Etcd.PutRequest put =
+                Etcd.PutRequest.newBuilder().setKey(copyFromUtf8("counter")).build();
+        // 600 detachments exceed the 512 that a namespace records.
+        Runnable detachKeys = () -> {
+            for (int batchIndex = 0; batchIndex < 12; batchIndex++) {
+                Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
+                for (int index = 0; index < 100; index++) {
+                    txn.addSuccessBuilder()
+                            .getPutBuilder()
+                            .setKey(copyFromUtf8("other" + (batchIndex / 2 * 100 + index)))
+                            .setLease(batchIndex % 2 == 0 ? lease : 0);
+                }
+                client.call(EtcdMethods.TXN, txn.build());
+            }
+            client.call(EtcdMethods.PUT, put);
+        };
+        client.call(EtcdMethods.PUT, put);
+        detachKeys.run();
+        Etcd.DeleteRangeRequest deletion =
+                Etcd.DeleteRangeRequest.newBuilder().setKey(put.getKey()).build();
+
+        assertThat(runReleaseWithActions(
+                        caller -> caller.call(EtcdMethods.DELETE_RANGE, deletion),
+                        List.of(detachKeys, detachKeys, detachKeys, detachKeys)))
+                .as("a fifth PING")
+                .isFalse();
+
+        assertThat(keys.get("counter")).isEmpty();
+    }
+
     private static long deleteLockRange(EtcdClient caller, boolean usesTransaction) {
         Etcd.TxnRequest.Builder txn = Etcd.TxnRequest.newBuilder();
         Etcd.DeleteRangeRequest deletion = txn.addSuccessBuilder()

@@ -44,6 +44,7 @@ public final class Failures {
                     .clearAcquisitionDelayMillis()
                     .clearCountsOverwrites()
                     .clearExemptsRanges()
+                    .clearIgnoresEvictedDetachments()
                     .build()
                     .getSerializedSize();
         }
