@@ -6,6 +6,8 @@
 
 **Fix.** A stream's listeners keep the status once the executor is shut down. Shard and election callbacks still start without it, because they may have to wait for their work to stop.
 
+**Failed attempt.** The first form let an exception of `isShutdown` escape, which managed executors always throw. Another tester (a model) showed that a watch then skipped events. The test's second case failed with that form.
+
 **Test.** `WatchTest.shutdownOfTheExecutorInterruptsQueuedCallbacks` failed without the fix.
 
-**Limit.** The client can ask only an `ExecutorService`. With another `Executor`, close the watches first.
+**Limit.** The client can ask only an `ExecutorService` that reports its shutdown. With another `Executor`, close the watches first.

@@ -23,7 +23,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,9 +126,18 @@ class WatchTest extends ScriptedTest {
         assertThat(interruptStatuses).containsExactly(false, false, false);
     }
 
-    @Test
-    void shutdownOfTheExecutorInterruptsQueuedCallbacks() throws Exception {
-        ExecutorService executor = Executors.newSingleThreadExecutor();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shutdownOfTheExecutorInterruptsQueuedCallbacks(boolean reportsShutdown) throws Exception {
+        ExecutorService executor = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>()) {
+            @Override
+            public boolean isShutdown() {
+                if (!reportsShutdown) {
+                    throw new IllegalStateException("a managed executor has no lifecycle methods");
+                }
+                return super.isShutdown();
+            }
+        };
         List<Boolean> interruptStatuses = new ArrayList<>();
         CompletableFuture<Watch> opened = cluster.createBuilder()
                 .callbackExecutor(executor)
@@ -148,7 +158,7 @@ class WatchTest extends ScriptedTest {
         stream.respond(createEvents(14, 11, 12, 13, 14));
 
         assertThat(executor.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
-        assertThat(interruptStatuses).containsExactly(false, false, true, true);
+        assertThat(interruptStatuses).containsExactly(false, false, reportsShutdown, reportsShutdown);
     }
 
     @Test

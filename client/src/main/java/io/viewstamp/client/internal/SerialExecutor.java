@@ -39,9 +39,8 @@ final class SerialExecutor implements Executor {
      * earlier listener's interrupt status is cleared for this one, and restored for the executor that owns the thread.
      */
     static boolean runListener(Runnable listener) {
-        ExecutorService owner = THREAD_OWNER.get();
         boolean wasInterrupted = Thread.interrupted();
-        if (wasInterrupted && owner != null && owner.isShutdown()) {
+        if (wasInterrupted && isThreadOwnerShutDown()) {
             Thread.currentThread().interrupt();
         }
         try {
@@ -54,6 +53,15 @@ final class SerialExecutor implements Executor {
             if (wasInterrupted) {
                 Thread.currentThread().interrupt();
             }
+        }
+    }
+
+    private static boolean isThreadOwnerShutDown() {
+        ExecutorService owner = THREAD_OWNER.get();
+        try {
+            return owner != null && owner.isShutdown();
+        } catch (RuntimeException e) {
+            return false; // The managed executors of Jakarta EE reject every lifecycle method.
         }
     }
 
