@@ -199,14 +199,16 @@ final class Transaction implements ResumableTask<TxnResponse> {
         return budget -> {
             while (!budget.isExhausted()) {
                 byte[] record = records.pollRecord();
-                if (record == null || !holdsFor(compare, record)) {
-                    return record == null;
+                if (record == null) {
+                    return true;
+                }
+                // An upper bound for every operator and result: unequal values may differ only in their last byte.
+                state.replayCost.chargeComparison(
+                        Math.min(record.length, compare.getValue().size()));
+                if (!holdsFor(compare, record)) {
+                    return false;
                 }
                 budget.chargeRecord(compare.getValue().size());
-                if (compare.getOperator() == Compare.Operator.EQUAL) {
-                    // The comparison of unequal values ends at their first difference.
-                    state.replayCost.chargeComparison(compare.getValue().size());
-                }
             }
             return null;
         };

@@ -13,7 +13,10 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Short log entries with a long execution count toward the next checkpoint. */
 class ReplayCostTest {
@@ -80,6 +83,25 @@ class ReplayCostTest {
                         .addCompares(Compare.newBuilder().setKey(toBytes("key")).setValue(toBytes(value)))
                         .addSuccess(TxnOperation.newBuilder()
                                 .setPut(put("other", "").getPut())))));
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNRECOGNIZED")
+    void valueComparisonChargesTheCommonPrefixWhateverItsResult(Compare.Operator operator) {
+        String prefix = "x".repeat(64 * ELEMENT_COUNT);
+        group.execute(put("key", prefix + "b"));
+        TxnOperation operation =
+                TxnOperation.newBuilder().setPut(put("other", "").getPut()).build();
+        for (String suffix : List.of("a", "b", "c")) {
+            assertChargesEachElement(() -> group.execute(Command.newBuilder()
+                    .setTxn(TxnRequest.newBuilder()
+                            .addCompares(Compare.newBuilder()
+                                    .setKey(toBytes("key"))
+                                    .setOperator(operator)
+                                    .setValue(toBytes(prefix + suffix)))
+                            .addSuccess(operation)
+                            .addFailure(operation))));
+        }
     }
 
     @Test
