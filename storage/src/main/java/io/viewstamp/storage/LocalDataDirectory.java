@@ -11,6 +11,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -137,6 +138,10 @@ public final class LocalDataDirectory implements DataDirectory {
     @Override
     public void preserveDamaged(String name) throws IOException {
         Path damagedDirectory = path.resolve("damaged");
+        if (Files.exists(damagedDirectory, LinkOption.NOFOLLOW_LINKS) && !Files.isDirectory(damagedDirectory)) {
+            throw new StorageRefusedException(damagedDirectory
+                    + " is not a directory, so it cannot store the damaged file " + name + "; rename it");
+        }
         createDurably(damagedDirectory);
         Path source = path.resolve(name);
         Path target = damagedDirectory.resolve(name);

@@ -124,6 +124,9 @@ public final class MappedWatermarkStore implements WatermarkStore {
 
     private @Nullable Watermark readFile(String name) throws IOException {
         Path file = directory.resolve(name);
+        if (Files.isDirectory(file)) {
+            throw new StorageRefusedException(file + " is a directory, but must be a regular file; remove it");
+        }
         ByteBuffer buffer;
         try {
             buffer = ByteBuffer.wrap(Files.readAllBytes(file));

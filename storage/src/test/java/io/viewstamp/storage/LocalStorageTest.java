@@ -221,6 +221,29 @@ class LocalStorageTest implements StorageListener {
     }
 
     @Test
+    void refusesToStartIfTheDamagedDirectoryIsAFile() throws IOException {
+        createGroup();
+        Files.delete(dataPath.resolve(Manifest.FILE_NAME));
+        Path damagedPath = Files.createFile(dataPath.resolve("damaged"));
+        assertThatThrownBy(() -> openStorage("a", false))
+                .isInstanceOf(StorageRefusedException.class)
+                .hasMessageContaining(damagedPath + " is not a directory");
+
+        Files.delete(damagedPath);
+        openStorage("a", false).storage().close();
+        assertThat(listFiles(damagedPath, "wal-")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"watermark", "watermark.tmp"})
+    void refusesToStartIfAWatermarkFileIsADirectory(String name) throws IOException {
+        Path path = Files.createDirectory(runtimePath.resolve(name));
+        assertThatThrownBy(() -> openStorage("a", false))
+                .isInstanceOf(StorageRefusedException.class)
+                .hasMessageContaining(path + " is a directory");
+    }
+
+    @Test
     void refusesASecondUserAnotherNodeAndAnUnknownVersion() throws IOException {
         try (Storage _ = openStorage("a", false).storage()) {
             assertThatThrownBy(() -> openStorage("a", false)).isInstanceOf(StorageRefusedException.class);
