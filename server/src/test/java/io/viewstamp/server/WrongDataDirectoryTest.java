@@ -1,0 +1,92 @@
+package io.viewstamp.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.storage.LocalDataDirectory;
+import io.viewstamp.storage.MappedWatermarkStore;
+import io.viewstamp.storage.Storage;
+import io.viewstamp.storage.StorageEnvironment;
+import io.viewstamp.storage.StorageListener;
+import io.viewstamp.storage.StorageOptions;
+import io.viewstamp.storage.StoredGroup;
+import io.viewstamp.storage.StoredGroup.Condition;
+import io.viewstamp.storage.WatermarkStore;
+import io.viewstamp.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class WrongDataDirectoryTest implements StorageListener {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private WatermarkStore watermarkStore = WatermarkStore.NONE;
+
+    @TempDir
+    Path dataDirectory;
+
+    @TempDir(factory = RefusedStartTest.SharedMemoryFactory.class)
+    Path runtimeDirectory;
+
+    @BeforeEach
+    void createGroup() throws IOException {
+        watermarkStore = MappedWatermarkStore.open(runtimeDirectory, "n1");
+        try (Storage storage = openStorage(dataDirectory).storage()) {
+            storage.openGroup(1, tasks::add).rewrite(new byte[1], 0, List.of(), 0);
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+        }
+    }
+
+    @AfterEach
+    void closeWatermarkStore() throws IOException {
+        watermarkStore.close();
+    }
+
+    @Test
+    void intactDiskIsCurrentAfterARestart() throws IOException {
+        assertGroupIsCurrent();
+    }
+
+    @Test
+    @ExpectedFailure("A start with an empty data directory and the same runtime directory marks the intact disk as old")
+    void intactDiskIsCurrentAfterAStartWithAnEmptyDirectory(@TempDir Path emptyDirectory) throws IOException {
+        openStorage(emptyDirectory).storage().close();
+        assertGroupIsCurrent();
+    }
+
+    private void assertGroupIsCurrent() throws IOException {
+        Storage.Opened opened = openStorage(dataDirectory);
+        opened.storage().close();
+        assertThat(opened.groups()).extracting(StoredGroup::condition).containsExactly(Condition.CURRENT);
+    }
+
+    private Storage.Opened openStorage(Path directory) throws IOException {
+        return Storage.open(
+                new StorageOptions("n1", false, 4096, 64 << 10, 4),
+                new StorageEnvironment(
+                        new LocalDataDirectory(directory), watermarkStore, tasks::add, tasks::add, () -> 0, random),
+                this);
+    }
+
+    @Override
+    public void onDurable(long writeSequence) {}
+
+    @Override
+    public void onRewriteRequested(long groupId) {}
+
+    @Override
+    public void onFailure(Exception cause) {
+        throw new IllegalStateException(cause);
+    }
+}
