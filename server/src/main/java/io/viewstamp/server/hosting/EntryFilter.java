@@ -17,6 +17,9 @@ final class EntryFilter {
     /** Clients register and results are cached even if no key is added. */
     private static final int TOLERATED_GROWTH_BYTES = 64 * 1024;
 
+    /** The estimated cost of a small put or of a session exceeds the length of its entry by less than this. */
+    private static final int MAX_ENTRY_OVERHEAD_BYTES = 512;
+
     /** If an entry is still uncommitted after this time, the group needs this member's acknowledgement. */
     private static final long QUORUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -137,12 +140,38 @@ final class EntryFilter {
                         : new Message.NewState(
                                 reply.transferId(), reply.firstOpNumber(), entries, reply.commitNumber());
             }
+            // The primary's probe has the same form. The backup then fetches the entries through NewState.
+            case Message.StartView start
+            when !tryAcceptViewEntries(start.entries()) ->
+                new Message.StartView(
+                        start.opNumber(), start.commitNumber(), start.opNumber() + 1, List.of(), start.incarnations());
             // With the true sentOpNumber, the backup would ask for the dropped entries again.
             case Message.Commit commit
             when lacksRoomForRefusedEntry() && commit.commitNumber() >= commit.sentOpNumber() ->
                 new Message.Commit(commit.commitNumber(), 0, commit.baseOpNumber());
             default -> message;
         };
+    }
+
+    /** The size of a StartView is limited, so only effects that exceed the length of its entries need room. */
+    private boolean tryAcceptViewEntries(List<byte[]> entries) {
+        if (entries.isEmpty()) {
+            return true;
+        }
+        ToLongFunction<byte[]> estimator = estimatorFactory.get();
+        long excessBytes = 0;
+        for (byte[] entry : entries) {
+            excessBytes += Math.max(0, estimator.applyAsLong(entry) - entry.length - MAX_ENTRY_OVERHEAD_BYTES);
+        }
+        if (excessBytes <= TOLERATED_GROWTH_BYTES) {
+            return true;
+        }
+        if (!ledger.canEnlargeState(excessBytes)) {
+            return false;
+        }
+        ledger.onEntriesReceived(excessBytes);
+        unexecutedBytes += excessBytes;
+        return true;
     }
 
     /** Returns the longest prefix of {@code entries} that fits. {@code committedCount} counts from the first of them. */

@@ -190,6 +190,48 @@ class MemoryPressureTest extends ScriptedFailureTest {
         assertStateStaysWithinHeap(backup);
     }
 
+    @Test
+    void backupThatStaysBehindRefusesTheSameEntriesInViewChanges() {
+        String backup = startClusterWithSmallBackup();
+        runDuringPause(backup, () -> joinShardSets(3, 10_000).forEach(client::await));
+        assertStateStaysWithinHeap(backup);
+
+        for (String node : List.of(primary, backups.getLast())) {
+            cluster.getNode(node).pause(5000);
+            cluster.runForMillis(6000);
+            assertStateStaysWithinHeap(backup);
+            client.put("key", node);
+        }
+    }
+
+    @Test
+    void backupThatRefusesShardEntriesCanBeReplaced() {
+        cluster = ScriptedCluster.startInitialized(4, seed);
+        cluster.restartWithLimits(LIMITS, List.of("n3"));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        client = new ScriptedClient(cluster, "worker");
+        replaceMembers(List.of("n1", "n2", "n3"));
+        cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
+        runDuringPause("n3", () -> joinShardSets(3, 10_000).forEach(client::await));
+        assertStateStaysWithinHeap("n3");
+
+        replaceMembers(List.of("n1", "n2", "n4"));
+
+        client.put("key", "value");
+        assertThat(getUsedBytes("n4", "memory_bytes")).isGreaterThan(HEAP_BYTES);
+        assertStateStaysWithinHeap("n3");
+    }
+
+    private void replaceMembers(List<String> members) {
+        cluster.run(
+                "n1",
+                AdminRequest.newBuilder()
+                        .setMoveNamespace(MoveNamespaceRequest.newBuilder()
+                                .setNamespace(ScriptedClient.NAMESPACE)
+                                .addAllNodes(members)));
+        cluster.runForMillis(2000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void returningNodeRejectsACheckpointWhoseFileFitsButWhoseStateDoesNot(boolean isWiped) {
