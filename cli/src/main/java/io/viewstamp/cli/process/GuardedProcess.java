@@ -39,6 +39,7 @@ public final class GuardedProcess {
             shift
             VIEWSTAMP_GUARDED=
             trap VIEWSTAMP_GUARDED=1 FPE
+            builtin printf viewstamp-start >|"/proc/$$/comm" || exit
             until [[ $VIEWSTAMP_GUARDED ]]; do
               kill -STOP "$$" || exit
             done
@@ -133,12 +134,11 @@ public final class GuardedProcess {
         }
     }
 
-    /** Ignores a stop before {@code setsid}, when no signal to the group would arrive. Returns {@code reaper} itself if it exits first. */
+    /** Ignores a stop before the script has set its trap, which its process name shows. Returns {@code reaper} itself if it exits first. */
     private static ProcessHandle waitForStoppedChild(Process reaper) throws InterruptedException {
         while (!reaper.waitFor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-            Optional<ProcessHandle> child = reaper.children()
-                    .filter(shell -> Libc.getSessionId(shell.pid()) == shell.pid() && isStopped(shell))
-                    .findAny();
+            Optional<ProcessHandle> child =
+                    reaper.children().filter(GuardedProcess::isWaitingForStart).findAny();
             if (child.isPresent()) {
                 return child.get();
             }
@@ -233,10 +233,10 @@ public final class GuardedProcess {
                 .forEach(orphan -> Libc.reapChild(orphan.pid()));
     }
 
-    private static boolean isStopped(ProcessHandle process) {
+    private static boolean isWaitingForStart(ProcessHandle process) {
         try {
-            return Files.readString(Path.of("/proc/" + process.pid() + "/status"))
-                    .contains("State:\tT");
+            String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+            return status.startsWith("Name:\tviewstamp-start\n") && status.contains("State:\tT");
         } catch (IOException e) {
             return false; // It has exited.
         }

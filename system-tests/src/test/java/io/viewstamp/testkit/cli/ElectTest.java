@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ElectTest {
@@ -264,18 +265,19 @@ class ElectTest {
         assertThat(outputFile).exists();
     }
 
-    @Test
-    void commandStartsAfterAStopBeforeItsSessionExists(@TempDir Path directory) throws Exception {
-        Path wrapper = Files.writeString(directory.resolve("setsid"), """
+    @ParameterizedTest
+    @ValueSource(strings = {"setsid", "bash"})
+    void commandStartsAfterAStopBeforeItsStartScript(String program, @TempDir Path directory) throws Exception {
+        Path wrapper = Files.writeString(directory.resolve(program), """
                 #!/bin/sh
-                case "$*" in bash*"exit 7") echo $$; kill -STOP $$ ;; esac
-                exec "$(PATH=$CALLER_PATH; command -v setsid)" "$@"
+                case "$*" in "bash --norc -c ulimit"* | "--norc -c ulimit"*) echo $$; kill -STOP $$ ;; esac
+                exec "$(PATH=$CALLER_PATH; command -v "${0##*/}")" "$@"
                 """);
         assertThat(wrapper.toFile().setExecutable(true)).isTrue();
         String path = System.getenv("PATH");
         Process elect = cli.startThroughLauncher(
                 Map.of("PATH", directory + ":" + path, "CALLER_PATH", path),
-                "elect stopped-early --ttl 60s -- sh -c 'exit 7'");
+                "elect stopped-in-" + program + " --ttl 60s -- sh -c 'exit 7'");
         long shellPid = Long.parseLong(CommandRunner.readLine(elect));
         try {
             Polling.waitUntil("the shell to stop", CommandRunner.TIMEOUT, () -> isStopped(shellPid));
