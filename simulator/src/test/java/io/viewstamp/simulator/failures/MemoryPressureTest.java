@@ -205,6 +205,36 @@ class MemoryPressureTest extends ScriptedFailureTest {
     }
 
     @Test
+    @ExpectedFailure("A member without the memory for committed entries cannot enter a view that needs it")
+    void groupServesAfterACrashWhileABackupLacksMemory() {
+        killPrimaryWhileABackupLacksMemory();
+
+        assertThat(cluster.getStatus(backups.getLast(), ScriptedClient.NAMESPACE)
+                        .getServing())
+                .isTrue();
+    }
+
+    @Test
+    void groupThatWaitsForABackupWithoutMemoryServesOnceItsPrimaryReturns() {
+        String backup = killPrimaryWhileABackupLacksMemory();
+
+        cluster.getNode(primary).start();
+        cluster.runForMillis(10_000);
+
+        client.put("key", "value");
+        assertThat(client.getValue("key")).isEqualTo("value");
+        assertStateStaysWithinHeap(backup);
+    }
+
+    private String killPrimaryWhileABackupLacksMemory() {
+        String backup = startClusterWithSmallBackup();
+        runDuringPause(backup, () -> joinShardSets(3, 10_000).forEach(client::await));
+        cluster.getNode(primary).kill();
+        cluster.runForMillis(30_000);
+        return backup;
+    }
+
+    @Test
     void backupThatRefusesShardEntriesCanBeReplaced() {
         cluster = ScriptedCluster.startInitialized(4, seed);
         cluster.restartWithLimits(LIMITS, List.of("n3"));
