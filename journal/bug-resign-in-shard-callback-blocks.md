@@ -8,7 +8,7 @@
 
 **Fix.** In these two cases the blocking call returns at once, as `leave()` and `close()` do. The shard still moves only after its `onReleased`. The tester's call now takes 4 ms.
 
-**Remains,** by reading. With parallel callbacks and a `callbackExecutor` without a free thread, the resignation of another shard still times out.
+**Remains,** by reading. With parallel callbacks and a `callbackExecutor` without a free thread, the resignation of another shard still times out. So can parallel callbacks that resign each other's shards.
 
 **Test.** `BlockingCallbackTest.resignationInsideACallbackReturnsAndFollowsTheRelease` failed without the fix.
 

@@ -6,4 +6,4 @@
 
 **Fix.** The message names the command. The runbook has a pipeline that deletes by the first three bytes of the keys, and the alternatives. The empty prefix stays refused, as it guards against an unset shell variable.
 
-**Test.** `LockReplacementTest.deletionDuringALongLockDelayIsRefusedUntilTheDelayEnds` checks the message. The pipeline was run by hand on three node processes, with short and binary keys.
+**Test.** `LockReplacementTest.deletionDuringALongLockDelayIsRefusedUntilTheDelayEnds` checks the message. A developer (a model) ran the pipeline on three node processes, with short and binary keys.

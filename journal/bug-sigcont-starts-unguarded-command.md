@@ -15,4 +15,4 @@ the JVM that launches the reaper handles and unblocks this one. Service managers
 
 **Test.** `ElectTest.continueSignalDoesNotStartAnUnguardedCommand` failed without the fix.
 
-**Cost.** One signal per start. A foreign SIGSTOP in the milliseconds before the script's `trap` can end the start with exit code 136; the command then stayed stopped before.
+**Cost.** One signal per start. A foreign SIGSTOP in the milliseconds before the script's `trap` needed [a further fix](bug-early-stop-hangs-command-start.md).
