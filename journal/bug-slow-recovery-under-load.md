@@ -38,3 +38,5 @@ The reduced case has no proxies and no saturated sources. At full size each down
 is not measured. Reading the memory and disk admission showed no wait for an empty node. Nothing was changed.
 
 **Test.** Only the scenario. The limit is a speed, which no test in CI measures.
+
+At 06c3ace2, one full-size run of seed 730103 on an idle machine needed 5.2 s after the reboot and 6.9 s after the wipe. Its other checks passed.

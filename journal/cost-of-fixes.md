@@ -38,6 +38,19 @@ A third series, of 62ba6008, recorded no failover figures, because its filter dr
 
 The saturated rate was lower in each pair, by 13%, 21% and 35%.
 
+In a fourth series, of 06c3ace2, the host took up to 15 cores in the first pair and up to 4.4 in the others, so it neither shows nor excludes a cost.
+No run had a violation or an expired session, and no call failed in a fault.
+
+| Figure | 0.2.0 | 06c3ace2 |
+|---|---|---|
+| Failover p99 after a kill (ms) | 379, 178, 128 | 268, 166, 130 |
+| After a pause (ms) | 169, 157, 151 | 344, 167, 165 |
+| From the killed node's return until all groups are healthy (s) | 13.1, 10.7, 11.4 | 13.4, 12.8, 9.5 |
+| The worst p99 after that return (ms) | 98, 68, 14 | 92, 48, 22 |
+| Thousand ops/s at p99 10 ms | 91, 174, 356 | 7, 165, 420 |
+| Thousand ops/s saturated | 730, 719, 845 | 478, 681, 927 |
+| View changes in `capacity` | 2, 12, 16 | 6, 9, 2 |
+
 ## Usable memory
 
 One node received keys with values of 1 KiB until it refused them; one run each.
@@ -57,3 +70,5 @@ These waits are new. Each prevents a wrong answer or a crash.
 | A restore into a new cluster | [5 minutes for etcd locks](bug-lock-outlasts-replacement.md), instead of 60 s |
 | The deletion of a namespace with a long lock | That lock's TTL, up to 24 hours |
 | A member that the majority needs cannot write a checkpoint | All writes, also sessions and elections, once its memory is used up |
+| A member that the majority needs lacks the memory for entries that it missed | [Until another member returns](bug-member-without-memory-blocks-view.md) |
+| `backup --all` without the catalog's majority | [Until that returns](bug-list-misses-growth-behind-partition.md); single namespaces can be backed up |
