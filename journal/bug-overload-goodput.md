@@ -1,4 +1,4 @@
-# `overload` kept 73% of its peak goodput (cause not isolated)
+# `overload` kept 73% of its peak goodput (open, cause not isolated)
 
 **Found by** an independent tester (a model), with `scenario overload --seed 730107` on 0.2.0. The limit is 80%, and 0.1.0 kept 101%.
 
@@ -18,3 +18,6 @@ All four failed some check. The runs of one version differ more than the version
 There, 3ea24ef2 passed its one run of that seed. Shortly before, a run of f1b1e08b beside builds had failed, because its load was only 2.83 times its goodput.
 
 **Test.** `OverloadTest` in simulated time, and the scenario.
+
+**Still open.** At 06c3ace2, one run of that seed on an idle machine kept 73% again. 21 groups changed their view or epoch, and live workers lost 33 shards. The history had no violation.
+So the fix above does not suffice. No deterministic test shows the remaining cause.
