@@ -19,7 +19,6 @@
   </licenses>
 
   <modules>
-    <module>test-support</module>
     <module>protocol</module>
     <module>security</module>
     <module>timing</module>
@@ -35,14 +34,15 @@
     <module>monitoring</module>
     <module>cli</module>
     <module>junit</module>
-    <module>history</module>
-    <module>simulator</module>
-    <module>harness</module>
     <module>demo</module>
-    <module>benchmarks</module>
-    <module>scenarios</module>
-    <module>testkit</module>
-    <module>system-tests</module>
+    <module>testing/test-support</module>
+    <module>testing/history</module>
+    <module>testing/simulator</module>
+    <module>testing/harness</module>
+    <module>testing/benchmarks</module>
+    <module>testing/scenarios</module>
+    <module>testing/testkit</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

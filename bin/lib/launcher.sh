@@ -16,7 +16,7 @@ if [[ -d $root/lib/cli ]]; then readonly build_root=$root/lib; else readonly bui
 list_inputs() (
   cd "$1"
   shopt -s nullglob
-  find pom.xml mvnw .mvn bin/viewstamp bin/lib ./*/pom.xml ./*/src/main -type f -exec sha1sum {} + 2>/dev/null | LC_ALL=C sort
+  find pom.xml mvnw .mvn bin/viewstamp bin/lib {.,./testing}/*/pom.xml {.,./testing}/*/src/main -type f -exec sha1sum {} + 2>/dev/null | LC_ALL=C sort
   exit 0
 )
 
@@ -40,6 +40,7 @@ update_source_copy() {
 publish_module() {
   local module=$1 staging=$build_directory/$1.tmp target=$build_root/sources/$1/target index=100 jar dependencies
   [[ ! -d $build_directory/$module ]] || return 0
+  [[ ! -d $root/testing/$module ]] || target=$build_root/sources/testing/$module/target
   IFS=: read -r -a dependencies <"$target/runtime-classpath" || true
   rm -rf "$staging"
   mkdir -p "$staging"
@@ -87,7 +88,7 @@ build_modules() {
   update_source_copy
   if ! (cd "$build_root/sources" &&
     MAVEN_OPTS="-XX:TieredStopAtLevel=1 --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
-      sh ./mvnw --batch-mode --quiet -Pquick --projects "$*" --also-make package dependency:build-classpath \
+      sh ./mvnw --batch-mode --quiet -Pquick --projects "${*/#/:viewstamp-}" --also-make package dependency:build-classpath \
       -DincludeScope=runtime '-Dmdep.outputFile=${project.build.directory}/runtime-classpath' 8<&- 9>&-); then
     echo "viewstamp: the build failed"
     exit 2
