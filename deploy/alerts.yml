@@ -1,4 +1,4 @@
-# Example Prometheus alerts. They assume one cluster, scraped as the job "viewstamp". docs/monitoring.md has the metrics.
+# Example Prometheus alerts. They assume one cluster, scraped as the job "viewstamp". docs/operations/monitoring.md has the metrics.
 groups:
   - name: viewstamp
     rules:

@@ -1,4 +1,4 @@
-# Five nodes with TLS. Needs the secret viewstamp-nodes; see docs/kubernetes.md.
+# Five nodes with TLS. Needs the secret viewstamp-nodes; see docs/operations/kubernetes.md.
 apiVersion: v1
 kind: Service
 metadata:

@@ -121,7 +121,7 @@ public final class ClientBuilder {
 
     /**
      * Completes futures and runs listeners on the I/O thread, which saves a thread switch per operation. Off by
-     * default because a slow callback then delays renewals; use it when no callback blocks (journal/client-core.md).
+     * default because a slow callback then delays renewals; use it when no callback blocks (journal/decisions/client-core.md).
      */
     public ClientBuilder directExecutor() {
         return callbackExecutor(Runnable::run);

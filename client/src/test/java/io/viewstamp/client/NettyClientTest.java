@@ -78,7 +78,7 @@ class NettyClientTest {
                 .isEqualTo(77L);
         assertThat(commands).anyMatch(Command::hasCloseSession);
 
-        String manual = Files.readString(Path.of("../docs/java-client.md"));
+        String manual = Files.readString(Path.of("../docs/guide/java-client.md"));
         int start = manual.indexOf("```java") + "```java".length();
         assertThat(Files.readString(Path.of("src/test/java/io/viewstamp/client/example/Dispatcher.java")))
                 .containsIgnoringWhitespaces(manual.substring(start, manual.indexOf("```", start)));

@@ -30,7 +30,7 @@ public final class EtcdServer implements AutoCloseable {
 
     private static final ThreadLocal<LoopConnections> LOOP_CONNECTIONS = new ThreadLocal<>();
 
-    /** The epoll transport accepts one connection per iteration, too few on a busy loop; see journal/failover.md. */
+    /** The epoll transport accepts one connection per iteration, too few on a busy loop; see journal/experiments/failover.md. */
     private final EventLoopGroup acceptorLoop;
 
     private final EventLoopGroup loops;

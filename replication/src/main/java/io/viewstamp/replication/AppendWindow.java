@@ -2,7 +2,7 @@ package io.viewstamp.replication;
 
 /**
  * Limits the uncommitted bytes of clients. Read rounds share their connections with Prepares, so on a saturated link every read and
- * renewal waits for those bytes. The limit follows the delay of read rounds, which no disk affects. See journal/simulated-overload.md.
+ * renewal waits for those bytes. The limit follows the delay of read rounds, which no disk affects. See journal/experiments/simulated-overload.md.
  */
 final class AppendWindow {
     private static final int MIN_BYTES = 64 * 1024;

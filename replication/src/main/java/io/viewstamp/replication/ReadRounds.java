@@ -10,7 +10,7 @@ import java.util.List;
  * after the action arrived; all actions of one event loop iteration share a round.
  *
  * <p>A round goes to the first f backups only, which halves the messages of a read. A backup that is slow to answer
- * moves to the end of the list. journal/read-rounds.md compares this with asking all backups.
+ * moves to the end of the list. journal/decisions/read-rounds.md compares this with asking all backups.
  */
 final class ReadRounds {
     private record Waiter(long round, long arrivalMillis, Runnable action) {}

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delays a connection attempt while many handshakes with the same address are in progress. Thousands of clients in one
- * process would otherwise use its CPU time to start handshakes that time out. See journal/boringssl.md.
+ * process would otherwise use its CPU time to start handshakes that time out. See journal/experiments/boringssl.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The promise of the connection attempt reports the outcome.
 final class HandshakeLimiter {

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In arrival order, a backlog longer than the handshake timeout lets every handshake start and none finish, and the
  * retries sustain that backlog. So started handshakes come first, a long backlog is served from its newest end, and the
- * tasks of closed channels are dropped. An open channel has at most one task. See journal/security.md.
+ * tasks of closed channels are dropped. An open channel has at most one task. See journal/decisions/security.md.
  *
  * <p>BoringSSL does its cryptography on the event loop, after a task. So only a few tasks may be ahead of a node's loops,
- * which bounds the delay of an iteration and keeps the backlog here. See journal/boringssl.md.
+ * which bounds the delay of an iteration and keeps the backlog here. See journal/experiments/boringssl.md.
  */
 final class HandshakeScheduler {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;

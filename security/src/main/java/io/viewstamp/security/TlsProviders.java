@@ -9,7 +9,7 @@ import java.security.interfaces.ECPublicKey;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Selects BoringSSL where it is available and supports the keys, otherwise the JDK's TLS. See journal/boringssl.md. */
+/** Selects BoringSSL where it is available and supports the keys, otherwise the JDK's TLS. See journal/experiments/boringssl.md. */
 final class TlsProviders {
     private static final int MAX_CURVE_BITS = 384;
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * the monotonic clock, so that a benchmark on the same machine can relate them to its slowest operations.
  *
  * <p>Off by default, because it wakes each loop 1,000 times a second. Turn it on to find the cause of a latency tail;
- * see journal/steady-tail.md.
+ * see journal/experiments/steady-tail.md.
  */
 final class TimingLog implements NodeObserver {
     private static final Logger LOG = LoggerFactory.getLogger(TimingLog.class);

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Decides on the primary when to log a compaction. Checkpoints contain the history, and the size of the log follows
- * theirs, so history that no reader has pinned stays small at any write rate. See journal/history-retention.md.
+ * theirs, so history that no reader has pinned stays small at any write rate. See journal/decisions/history-retention.md.
  */
 final class Compactor {
     private static final int SAMPLES_PER_MAX_AGE = 120;

@@ -3,7 +3,7 @@ package io.viewstamp.statemachine;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Work that grows with the state, and therefore runs in bounded steps. See journal/loop-stalls.md. */
+/** Work that grows with the state, and therefore runs in bounded steps. See journal/experiments/loop-stalls.md. */
 @FunctionalInterface
 interface ResumableTask<T> {
     /** Returns the result, or null if {@code budget} was exhausted first. Not called again after a result. */

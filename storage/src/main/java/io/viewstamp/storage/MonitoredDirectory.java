@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the files that a storage relies on, so that {@link #verifyFiles} detects another process's changes. Writes and
- * syncs cannot: they succeed on an open file that has been deleted. See journal/data-directory-faults.md.
+ * syncs cannot: they succeed on an open file that has been deleted. See journal/experiments/data-directory-faults.md.
  *
  * <p>Each writer of a file must write it sequentially. A file's entry is removed before this process reopens, replaces
  * or deletes the file, so a concurrent verification needs no lock, and never delays a write.

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The file that replaces the watermark at a clean shutdown. It proves nothing until its witnesses confirm it. See
- * journal/clean-shutdown.md.
+ * journal/decisions/clean-shutdown.md.
  *
  * @param position the end of the WAL
  * @param addressesByWitness the nodes that hold the run id of {@code position} in memory

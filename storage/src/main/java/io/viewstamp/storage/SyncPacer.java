@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Spaces the WAL's syncs while many groups write at a high rate. A sync costs the same CPU time whatever its size, and
  * back-to-back syncs would then carry few records each. The writers of a few groups may be waiting for each of their
- * writes, so they are never delayed. See journal/separate-clients.md. WAL executor only.
+ * writes, so they are never delayed. See journal/experiments/separate-clients.md. WAL executor only.
  */
 final class SyncPacer {
     static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);

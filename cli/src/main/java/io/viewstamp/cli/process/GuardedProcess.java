@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 public final class GuardedProcess {
     /**
      * The command waits, in its own session and process group, until the watchdog is in place. $1 becomes its
-     * RLIMIT_LOCKS, which Linux does not enforce: a marker that even a daemon inherits (journal/elect-watchdog.md).
+     * RLIMIT_LOCKS, which Linux does not enforce: a marker that even a daemon inherits (journal/decisions/elect-watchdog.md).
      *
      * <p>Anyone may send SIGCONT, so the shell stops again until it has received SIGFPE. No service manager sends that
      * signal, and it is never inherited as ignored or blocked, because the JVM of {@link SubreaperLauncher} handles it.

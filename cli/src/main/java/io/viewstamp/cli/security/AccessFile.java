@@ -20,7 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** The TOML format of docs/security.md. No message quotes a token's value, in which a secret may be by mistake. */
+/** The TOML format of docs/operations/security.md. No message quotes a token's value, in which a secret may be by mistake. */
 public final class AccessFile {
     static final String REVOKED_KEY = "revoked-serial-numbers";
 

@@ -9,7 +9,7 @@ import io.viewstamp.protocol.GrantsUpdate;
 /**
  * Takes one shard through a grant, a release and a leave in an offline session, before a client's first join. A deployed
  * process runs that code once, while its shards have no owner, and loading and linking it there takes far longer than
- * the handoff. See journal/shard-handoff.md.
+ * the handoff. See journal/decisions/shard-handoff.md.
  */
 final class HandoffWarmUp implements ShardListener {
     /** No real set has this name. */

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  *
  * <p>A suspension moves the wall clock relative to the monotonic clock, which each reading checks. Only then is
  * /proc/uptime read, to distinguish a suspension from a step of the wall clock. Without that file, every forward step
- * counts as a suspension. See journal/client-leadership.md.
+ * counts as a suspension. See journal/decisions/client-leadership.md.
  */
 final class BootClock {
     /** Exceeds the resolution of /proc/uptime, 10 ms. Shorter suspensions count once their sum exceeds it. */

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * suspended, so one periodic check reschedules them after a suspension. Confined to the loop.
  *
  * <p>Most short timers are timeouts of requests, and are cancelled. They wait in a slot that shares one of Netty's timers, and
- * get their own only shortly before they are due. See journal/client-policy.md.
+ * get their own only shortly before they are due. See journal/decisions/client-policy.md.
  */
 final class LoopTimers {
     private static final long CHECK_INTERVAL_MILLIS = 100;

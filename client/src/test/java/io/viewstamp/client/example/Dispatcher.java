@@ -6,7 +6,7 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ViewstampClient;
 import java.time.Duration;
 
-/** The first example of docs/java-client.md. */
+/** The first example of docs/guide/java-client.md. */
 public final class Dispatcher {
     private Dispatcher() {}
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans the transfers that balance primaries: first their counts, then their request rates. While a count is outside the
  * tolerance, a transfer for the rates never raises the sum of squared counts, and afterwards it keeps all counts inside.
- * So neither goal undoes the other. See journal/primary-placement.md.
+ * So neither goal undoes the other. See journal/decisions/primary-placement.md.
  */
 final class TransferPlanner {
     /** In requests per second. Below it, a node gains nothing from a transfer. */

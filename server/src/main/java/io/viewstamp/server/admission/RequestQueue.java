@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * callers share in turn. A caller's first requests of an iteration are free, because its socket read has cost as much.
  */
 public final class RequestQueue {
-    /** A smaller quantum costs a busy group much of its throughput; see journal/overload.md. */
+    /** A smaller quantum costs a busy group much of its throughput; see journal/decisions/overload.md. */
     private static final int QUANTUM_WEIGHT = 512;
 
     /** Shorter turns spread a quantum's responses over more connections, each of which costs a system call. */

@@ -2,7 +2,7 @@ package io.viewstamp.server.budget;
 
 /**
  * Divides a node's heap, given the {@code usage} of all its replicas. State has priority, and history and logs share
- * what it leaves. See journal/budgets.md.
+ * what it leaves. See journal/decisions/budgets.md.
  *
  * @param diskLogBytes the most log, and the most history, that the disk has room for
  */

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Lets the largest of a loop's recovering replicas download first. With equal shares, most of the node's data would lack
- * a replica until the very end. Smaller replicas finish later, but the last one does not. See journal/recovery-time.md.
+ * a replica until the very end. Smaller replicas finish later, but the last one does not. See journal/experiments/recovery-time.md.
  */
 final class DownloadScheduler {
     /** A download that takes longer is limited by its link or its source, and gains nothing from its precedence. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds the state of a running replica from its checkpoint and its committed log. A replica needs only those two to
  * vote, to acknowledge and to be the source of a transfer; it needs the state to serve and to write a checkpoint. The
- * checkpoint is decoded off the loop, and the log is executed in slices. See journal/recovery-time.md.
+ * checkpoint is decoded off the loop, and the log is executed in slices. See journal/experiments/recovery-time.md.
  */
 final class StateLoader {
     private static final int SLICE_BYTES = 512 * 1024;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A decoded {@link Request}. The frequent kinds are flat objects that are read from the frame without protobuf's parser;
- * see journal/flat-requests.md. The kind depends on the message, and not on how its sender has encoded it.
+ * see journal/decisions/flat-requests.md. The kind depends on the message, and not on how its sender has encoded it.
  */
 public sealed interface ClientRequest permits ClientRequest.Get, ClientRequest.Put, ClientRequest.General, GetBatch {
     long id();

@@ -79,7 +79,7 @@ public final class NodeConnection {
     private final TransferProgress transfers = new TransferProgress();
     private final SendScheduler scheduler;
 
-    /** Separate from the client's timer, so that a prompt response can cancel it. See journal/client-policy.md. */
+    /** Separate from the client's timer, so that a prompt response can cancel it. See journal/decisions/client-policy.md. */
     private final Alarm responseAlarm;
 
     private Transport.@Nullable Connection connection;

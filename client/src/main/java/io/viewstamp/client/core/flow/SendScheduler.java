@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * network, where a node cannot refuse a request and a renewal cannot overtake one.
  *
  * <p>Below one batch, the window becomes an interval between batches. No limit on requests in flight can slow down
- * thousands of connections with one request each, which keep a saturated link dropping packets. See journal/scale.md.
+ * thousands of connections with one request each, which keep a saturated link dropping packets. See journal/experiments/scale.md.
  */
 public final class SendScheduler {
     /** Below Linux's minimum retransmission timeout, which is what a lost packet costs a connection with few requests. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * there is one.
  *
  * <p>A group with many clients asks them to <em>spread</em>. Each then prefers the members in its own random order, which no view
- * changes, so a failure moves only a part of the clients. See journal/client-policy.md.
+ * changes, so a failure moves only a part of the clients. See journal/decisions/client-policy.md.
  */
 public final class MemberSelector {
     /** For a member that answers pings but not calls. It may be cut off, or only wait for a disk or a view change. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a namespace in use connected to a second member, which reports new views and takes the calls of a failed primary.
- * Without it, all clients of that primary would connect during the failover. See journal/failover.md.
+ * Without it, all clients of that primary would connect during the failover. See journal/experiments/failover.md.
  */
 final class StandbyConnection {
     /** Spares short-lived clients the connection, and keeps it out of the failover that has just changed the route. */

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Ranks the logs of a group that has lost its quorum. See journal/forced-recovery.md. */
+/** Ranks the logs of a group that has lost its quorum. See journal/decisions/forced-recovery.md. */
 final class SurvivingLogs {
     private static final Comparator<ReplicaState> LOG_ORDER = Comparator.comparingLong(ReplicaState::getEpoch)
             .thenComparingLong(ReplicaState::getLastNormalView)

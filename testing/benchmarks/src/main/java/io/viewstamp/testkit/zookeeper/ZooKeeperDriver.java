@@ -32,7 +32,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 public final class ZooKeeperDriver implements Driver {
     public static final String NAME = "zookeeper";
 
-    /** journal/peers.md has the measurements behind these options. */
+    /** journal/experiments/peers.md has the measurements behind these options. */
     private static final List<String> SERVER_JVM_OPTIONS = List.of(
             "-XX:+UseZGC",
             // ZGC fills whatever heap it may use, and a request thread that grows the heap stalls for up to a second.

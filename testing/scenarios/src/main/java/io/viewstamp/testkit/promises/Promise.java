@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** The documented promises. docs/guarantees.md states each one with its assumptions. */
+/** The documented promises. docs/reference/guarantees.md states each one with its assumptions. */
 enum Promise {
     DURABILITY,
     AT_MOST_ONCE,

@@ -158,7 +158,7 @@ class EtcdClientsTest {
         runScript("node", "node-client-test.js", endpoints);
     }
 
-    /** -Detcd.seeds=N runs the seeds 1 to N. docs/etcd-api.md lists the intended differences. */
+    /** -Detcd.seeds=N runs the seeds 1 to N. docs/guide/etcd-api.md lists the intended differences. */
     @Test
     @Timeout(3600)
     void randomRequestsGetSameAnswersAsFromEtcd(@TempDir Path logDirectory) {

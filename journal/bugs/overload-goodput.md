@@ -1,0 +1,23 @@
+# `overload` kept 73% of its peak goodput (open, cause not isolated)
+
+**Found by** an independent tester (a model), with `scenario overload --seed 730107` on 0.2.0. The limit is 80%, and 0.1.0 kept 101%.
+
+**Suspect.** In 0.2.0, writes kept a saturated node's queue at its target, which held the window of reads at its minimum. [That is fixed](burst-costs-leadership.md):
+`OverloadTest` failed 5 of 100 seeds at the CPU limit before, and none after. The unchanged scenario then passed one run on that seed.
+
+**A comparison did not confirm it.** These runs of that seed shared the machine with builds, at load averages of 80-140. None had a history violation.
+
+| Code | Goodput, of the peak | Writes among the successes | Groups that changed view | Shards lost |
+|---|---|---|---|---|
+| 0.2.0 | 85% | 41% | 10 | 0 |
+| With the fix | 67% | 35% | 11 | 63 |
+| With the fix | 99% | 25% | 0 | 3 |
+| 0.2.0 | 83% | 39% | 0 | 4 |
+
+All four failed some check. The runs of one version differ more than the versions do, so only an idle machine can decide.
+There, 3ea24ef2 passed its one run of that seed. Shortly before, a run of f1b1e08b beside builds had failed, because its load was only 2.83 times its goodput.
+
+**Test.** `OverloadTest` in simulated time, and the scenario.
+
+**Still open.** At 06c3ace2, one run of that seed on an idle machine kept 73% again. 21 groups changed their view or epoch, and live workers lost 33 shards. The history had no violation.
+So the fix above does not suffice. No deterministic test shows the remaining cause.
