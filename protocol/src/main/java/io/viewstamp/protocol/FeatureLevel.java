@@ -11,7 +11,7 @@ public final class FeatureLevel {
     /** Of the first release, which announces no level. */
     public static final int INITIAL = 1;
 
-    public static final int CURRENT = 3;
+    public static final int CURRENT = 4;
 
     private FeatureLevel() {}
 
