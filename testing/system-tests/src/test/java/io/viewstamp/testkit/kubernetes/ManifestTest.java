@@ -104,7 +104,9 @@ class ManifestTest {
                         .at("/spec/publishNotReadyAddresses")
                         .asBoolean())
                 .isTrue();
-        assertThat(Path.of("../../deploy/kubernetes/cluster.yaml")).content().containsOnlyOnce("publishNotReadyAddresses");
+        assertThat(Path.of("../../deploy/kubernetes/cluster.yaml"))
+                .content()
+                .containsOnlyOnce("publishNotReadyAddresses");
     }
 
     private static JsonNode readResource(String fileName, String kind) throws IOException {

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Assumptions;
 
 /** Finds the external programs of these tests. Without one, a test is skipped, or fails if CI=true. */
 public final class Programs {
-    public static final Path EXAMPLES = Path.of("../../examples").toAbsolutePath().normalize();
+    public static final Path EXAMPLES =
+            Path.of("../../examples").toAbsolutePath().normalize();
 
     /** Debian's packages are installed for this interpreter, which need not be the first on the PATH. */
     private static final List<String> PYTHON_CANDIDATES = List.of("python3", "/usr/bin/python3");
