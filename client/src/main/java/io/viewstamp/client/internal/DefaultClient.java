@@ -1,5 +1,15 @@
 package io.viewstamp.client.internal;
 
+import io.viewstamp.client.internal.concurrent.VoidFuture;
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
+import io.viewstamp.client.internal.session.DefaultSession;
+import io.viewstamp.client.internal.session.SessionKeeper;
+import io.viewstamp.client.internal.worker.ShardRegistry;
+import io.viewstamp.client.internal.worker.ShardMemberships;
+import io.viewstamp.client.internal.admin.DefaultAdmin;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.ConnectionListener;
@@ -23,6 +33,7 @@ public final class DefaultClient implements ViewstampClient {
     private static final long CLOSE_TIMEOUT_NANOS = 5 * Durations.SECOND_NANOS;
 
     private final ClientContext context;
+    private final ShardRegistry shardRegistry;
     private final long timeoutNanos;
 
     private final NamespaceHandles namespaces = new NamespaceHandles();
@@ -34,6 +45,7 @@ public final class DefaultClient implements ViewstampClient {
             @Nullable ConnectionListener listener,
             boolean isSimulated) {
         this.context = new ClientContext(core, callbackExecutor, isSimulated);
+        this.shardRegistry = new ShardRegistry(context);
         this.timeoutNanos = Durations.toPositiveNanos(
                 "timeout", core.getRuntime().getSettings().timeout());
         if (listener != null) {
@@ -56,17 +68,17 @@ public final class DefaultClient implements ViewstampClient {
         return getHandle(name);
     }
 
-    DefaultNamespace getHandle(String name) {
+    private DefaultNamespace getHandle(String name) {
         return namespaces.getOrCreate(name, key -> {
             NamespaceChannel channel = new NamespaceChannel(context.getCore(), key);
             return new DefaultNamespace(
-                    new DefaultRawNamespace(context, channel, timeoutNanos), new SessionKeeper(context, channel));
+                    new DefaultRawNamespace(context, channel, timeoutNanos), new SessionKeeper(context, channel, session -> new ShardMemberships(session, shardRegistry)));
         });
     }
 
     @Override
     public Admin getAdmin() {
-        return new DefaultAdmin(this, context, timeoutNanos);
+        return new DefaultAdmin(this, route -> getHandle(route.getNamespace()).getRaw().getChannel().offerRoute(route), context, timeoutNanos);
     }
 
     @Override
@@ -77,12 +89,11 @@ public final class DefaultClient implements ViewstampClient {
             context.refuseNewSessions();
             Signal sessionsEnded = Signal.allOf(
                     listSessions().stream().map(DefaultSession::startClose).toList());
-            Signal stopped = context.getShardRegistry().createStoppedSignal();
+            Signal stopped = shardRegistry.createStoppedSignal();
             stopped.addListener(failure -> shutDownAfter(sessionsEnded));
             context.addReleaseWaiter(stopped, () -> future.finish(null));
         }));
-        if (ShardHolder.isCallbackBlocking(
-                membership -> context.equals(membership.getSession().getContext()))) {
+        if (shardRegistry.isCallbackBlocking()) {
             future.finish(null);
         }
         return future;

@@ -1,5 +1,16 @@
 package io.viewstamp.client.internal;
 
+import io.viewstamp.client.internal.concurrent.ClientFuture;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
+import io.viewstamp.client.internal.watch.WatchEventDispatcher;
+import io.viewstamp.client.internal.watch.DefaultPrefixCache;
+import io.viewstamp.client.internal.session.DefaultSession;
+import io.viewstamp.client.internal.session.SessionKeeper;
+import io.viewstamp.client.internal.session.SessionListing;
+import io.viewstamp.client.internal.shardset.DefaultShardSetAdmin;
+import io.viewstamp.client.internal.shardset.ShardOwnersStream;
+import io.viewstamp.client.internal.shardset.ShardOwnersTable;
+import io.viewstamp.client.internal.shardset.ShardSetDecoder;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.CasResult;
 import io.viewstamp.client.Condition;
@@ -290,7 +301,7 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<Watch> watchAsync(KeyRange keys, long startRevision, WatchListener listener) {
-        WatchRequest request = createWatch(keys, startRevision).toBuilder()
+        WatchRequest request = WatchEventDispatcher.createWatch(keys, startRevision).toBuilder()
                 .setAcceptFragments(true)
                 .build();
         return new WatchEventDispatcher(raw, request, listener).openWatch();
@@ -298,21 +309,13 @@ final class DefaultNamespace implements Namespace {
 
     @Override
     public CompletableFuture<PrefixCache> openCacheAsync(KeyRange keys) {
-        return new DefaultPrefixCache(new DefaultNamespace(raw, sessionKeeper), keys).open();
+        return new DefaultPrefixCache(new DefaultNamespace(raw, sessionKeeper), raw.getContext(), keys).open();
     }
 
     @Override
     public CompletableFuture<NamespaceInfo> getInfoAsync() {
         Empty request = Empty.getDefaultInstance();
         return raw.read(Request.newBuilder().setGetNamespaceInfo(request), request, Response::getGetNamespaceInfo);
-    }
-
-    static WatchRequest createWatch(KeyRange keys, long startRevision) {
-        return WatchRequest.newBuilder()
-                .setKey(keys.start())
-                .setRangeEnd(keys.end())
-                .setStartRevision(startRevision)
-                .build();
     }
 
     /** The first page fixes the revision of all later pages. */

@@ -1,7 +1,6 @@
 /**
- * Implements the public API on top of the routing core: keys, sessions, elections, shard sets, watches and backups.
- * Not for use by applications. State belongs to the client loop unless a field is volatile or atomic. The entry point
- * is {@code DefaultClient}.
+ * Implements the public API on top of the routing core, with one subpackage per feature. Not for use by applications.
+ * This package assembles them, and its classes are thread-safe. The entry point is {@code DefaultClient}.
  */
 @NullMarked
 package io.viewstamp.client.internal;

@@ -8,7 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.core.flow.RoundTripEstimator;
 import io.viewstamp.client.core.flow.SendScheduler;
-import io.viewstamp.client.core.runtime.Alarm;
+import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
@@ -80,7 +80,7 @@ public final class NodeConnection {
     private final SendScheduler scheduler;
 
     /** Separate from the client's timer, so that a prompt response can cancel it. See journal/decisions/client-policy.md. */
-    private final Alarm responseAlarm;
+    private final DeadlineTimer responseTimer;
 
     private Transport.@Nullable Connection connection;
 
@@ -101,7 +101,7 @@ public final class NodeConnection {
     private long reconnectNanos;
     private long keepOpenUntilNanos;
 
-    /** True if requests are so far apart that {@link #responseAlarm} would fire once for each. */
+    /** True if requests are so far apart that {@link #responseTimer} would fire once for each. */
     private boolean sparse;
 
     private int timeoutCount;
@@ -128,7 +128,7 @@ public final class NodeConnection {
         this.pool = pool;
         this.runtime = runtime;
         this.address = address;
-        this.responseAlarm = new Alarm(runtime, () -> runtime.wakeAt(0));
+        this.responseTimer = new DeadlineTimer(runtime, () -> runtime.wakeAt(0));
         this.scheduler = new SendScheduler(runtime);
     }
 
@@ -240,7 +240,7 @@ public final class NodeConnection {
             request.weight = scheduler.recordSend(built.getSerializedSize());
         }
         if (probeStartNanos == NEVER) {
-            responseAlarm.wakeAt(getNextPingNanos(nowNanos));
+            responseTimer.wakeAt(getNextPingNanos(nowNanos));
         }
         transfers.onRequestSent(built.getSerializedSize(), nowNanos);
         sendMessage(built);
@@ -354,7 +354,7 @@ public final class NodeConnection {
             connection = null;
         }
         generation++;
-        responseAlarm.cancel();
+        responseTimer.cancel();
         accepted = false;
         ready = false;
         retained = false;
@@ -519,7 +519,7 @@ public final class NodeConnection {
         }
         if (probeStartNanos != NEVER || (sparse && !scheduler.hasRequestsInFlight())) {
             probeStartNanos = NEVER;
-            responseAlarm.cancel();
+            responseTimer.cancel();
             runtime.wakeAt(getNextPingNanos(nowNanos));
         }
     }

@@ -9,7 +9,7 @@ public final class ClientRuntime {
     private final ClientLoop loop;
     private final RandomGenerator random;
     private final long originNanos;
-    private final Alarm alarm;
+    private final DeadlineTimer deadlineTimer;
     private final ClientMonitor monitor = new ClientMonitor();
     private boolean closed;
 
@@ -18,7 +18,7 @@ public final class ClientRuntime {
         this.loop = loop;
         this.random = random;
         this.originNanos = loop.nanoTime();
-        this.alarm = new Alarm(this, timerTask);
+        this.deadlineTimer = new DeadlineTimer(this, timerTask);
     }
 
     public ClientSettings getSettings() {
@@ -52,7 +52,7 @@ public final class ClientRuntime {
     }
 
     public void wakeAt(long timeNanos) {
-        alarm.wakeAt(timeNanos);
+        deadlineTimer.wakeAt(timeNanos);
     }
 
     /** Runs {@code failCalls} with {@link #isClosed} true, and then cancels the timer. */
@@ -60,7 +60,7 @@ public final class ClientRuntime {
         if (!closed) {
             closed = true;
             failCalls.run();
-            alarm.cancel();
+            deadlineTimer.cancel();
         }
     }
 }

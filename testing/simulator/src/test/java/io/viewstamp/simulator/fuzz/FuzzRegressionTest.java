@@ -2,7 +2,7 @@ package io.viewstamp.simulator.fuzz;
 
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.viewstamp.client.internal.BackupFileFuzzer;
+import io.viewstamp.client.internal.admin.BackupFileFuzzer;
 import io.viewstamp.server.netty.FrameDecoderFuzzer;
 import io.viewstamp.storage.DataDirectoryFuzzer;
 import java.io.IOException;

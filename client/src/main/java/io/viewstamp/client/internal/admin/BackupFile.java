@@ -1,0 +1,178 @@
+package io.viewstamp.client.internal.admin;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.Entry;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.ImportRequest;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.Limits;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * The backup format. Numbers are big-endian.
+ *
+ * <pre>
+ * header   "VSBACKUP", version (4 bytes), revision (8), length (2), BackupSource, checksum (4)
+ * block    length (4), ImportRequest, checksum (4); repeated
+ * trailer  length 0 (4), checksum (4)
+ * </pre>
+ *
+ * Each checksum is the CRC-32C of all data before it except earlier checksums, so it also detects a missing, repeated
+ * or reordered block. The header of version 1 has no length and no BackupSource.
+ */
+final class BackupFile {
+    private static final long MAGIC =
+            ByteBuffer.wrap("VSBACKUP".getBytes(StandardCharsets.US_ASCII)).getLong();
+    private static final int VERSION = 2;
+
+    /** A block of this size plus the largest entry still fits one request. */
+    private static final int TARGET_BLOCK_BYTES = 256 * 1024;
+
+    /** Bounds the framing of an entry inside a block. */
+    private static final int ENTRY_FRAMING_BYTES = 8;
+
+    record Summary(BackupSource source, BackupProgress total) {}
+
+    private BackupFile() {}
+
+    /** Verifies {@code file} while it passes each block, and the progress including it, to {@code consumer}. */
+    static Summary readBlocks(Path file, BiConsumer<ImportRequest, BackupProgress> consumer) throws IOException {
+        try (DataInputStream unchecked = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            CRC32C checksum = new CRC32C();
+            DataInputStream input = new DataInputStream(new CheckedInputStream(unchecked, checksum));
+            require(input.readLong() == MAGIC, file, "is not a Viewstamp backup");
+            int version = input.readInt();
+            require(
+                    version >= 1 && version <= VERSION,
+                    file,
+                    "has format version " + version + ", expected 1 to " + VERSION);
+            BackupProgress progress = new BackupProgress(input.readLong(), 0, 0);
+            byte[] source = new byte[version == 1 ? 0 : input.readUnsignedShort()];
+            input.readFully(source);
+            require(unchecked.readInt() == (int) checksum.getValue(), file, "has a checksum mismatch in its header");
+            while (true) {
+                int blockBytes = input.readInt();
+                require(
+                        blockBytes >= 0 && blockBytes <= Limits.MAX_REQUEST_BYTES,
+                        file,
+                        "has the invalid block length " + blockBytes);
+                byte[] bytes = new byte[blockBytes];
+                input.readFully(bytes);
+                require(
+                        unchecked.readInt() == (int) checksum.getValue(),
+                        file,
+                        "has a checksum mismatch after " + progress.keyCount() + " keys");
+                if (blockBytes == 0) {
+                    require(unchecked.read() < 0, file, "has data after its trailer");
+                    return new Summary(BackupSource.parseFrom(source), progress);
+                }
+                ImportRequest block = ImportRequest.parseFrom(bytes);
+                for (KeyValue keyValue : block.getKeyValuesList()) {
+                    progress = addEntry(progress, keyValue);
+                }
+                consumer.accept(block, progress);
+            }
+        } catch (EOFException e) {
+            throw createInvalidFileError(file, "is truncated");
+        } catch (InvalidProtocolBufferException e) {
+            throw createInvalidFileError(file, "has a malformed block: " + e.getMessage());
+        }
+    }
+
+    private static BackupProgress addEntry(BackupProgress progress, KeyValue keyValue) {
+        return new BackupProgress(
+                progress.revision(),
+                progress.keyCount() + 1,
+                progress.byteCount()
+                        + keyValue.getKey().size()
+                        + keyValue.getValue().size());
+    }
+
+    private static void require(boolean condition, Path file, String problem) {
+        if (!condition) {
+            throw createInvalidFileError(file, problem);
+        }
+    }
+
+    private static ViewstampException createInvalidFileError(Path file, String problem) {
+        return ViewstampException.of(FailureCode.INVALID_ARGUMENT, "backup file " + file + " " + problem);
+    }
+
+    /** Writes one backup. Not thread-safe. */
+    static final class Writer {
+        private final CRC32C checksum = new CRC32C();
+        private final DataOutputStream unchecked;
+        private final DataOutputStream output;
+        private final ImportRequest.Builder block = ImportRequest.newBuilder();
+        private int blockBytes;
+        private BackupProgress progress;
+
+        Writer(OutputStream stream, long revision, BackupSource source) throws IOException {
+            unchecked = new DataOutputStream(new BufferedOutputStream(stream));
+            output = new DataOutputStream(new CheckedOutputStream(unchecked, checksum));
+            progress = new BackupProgress(revision, 0, 0);
+            output.writeLong(MAGIC);
+            output.writeInt(VERSION);
+            output.writeLong(revision);
+            output.writeShort(source.getSerializedSize());
+            output.write(source.toByteArray());
+            unchecked.writeInt((int) checksum.getValue());
+        }
+
+        BackupProgress getProgress() {
+            return progress;
+        }
+
+        void writeEntry(Entry entry) throws IOException {
+            KeyValue keyValue = KeyValue.newBuilder()
+                    .setKey(entry.key())
+                    .setValue(entry.value())
+                    .setCreateRevision(entry.createRevision())
+                    .setModRevision(entry.modRevision())
+                    .setVersion(entry.version())
+                    .build();
+            block.addKeyValues(keyValue);
+            blockBytes += keyValue.getSerializedSize() + ENTRY_FRAMING_BYTES;
+            progress = addEntry(progress, keyValue);
+            if (blockBytes >= TARGET_BLOCK_BYTES) {
+                writeBlock();
+            }
+        }
+
+        BackupProgress finish() throws IOException {
+            if (blockBytes > 0) {
+                writeBlock();
+            }
+            // An empty block is the trailer.
+            writeBlock();
+            output.flush();
+            return progress;
+        }
+
+        private void writeBlock() throws IOException {
+            byte[] bytes = block.build().toByteArray();
+            output.writeInt(bytes.length);
+            output.write(bytes);
+            unchecked.writeInt((int) checksum.getValue());
+            block.clear();
+            blockBytes = 0;
+        }
+    }
+}

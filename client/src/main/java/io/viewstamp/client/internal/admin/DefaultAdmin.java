@@ -1,0 +1,278 @@
+package io.viewstamp.client.internal.admin;
+
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.request.ResponseFuture;
+import com.google.protobuf.ByteString;
+import io.viewstamp.client.Admin;
+import io.viewstamp.client.BackupProgress;
+import io.viewstamp.client.Blocking;
+import io.viewstamp.client.Entry;
+import io.viewstamp.client.KeyRange;
+import io.viewstamp.client.Namespace;
+import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.client.Page;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.client.core.routing.AdminCall;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.protocol.AdminRequest;
+import io.viewstamp.protocol.AdminResponse;
+import io.viewstamp.protocol.BackupSource;
+import io.viewstamp.protocol.ClusterStatus;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CreateNamespaceRequest;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.FinishRestoreRequest;
+import io.viewstamp.protocol.ImportKeysRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.NamespaceNames;
+import io.viewstamp.protocol.NodeStatus;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.protocol.SetQuotaRequest;
+import io.viewstamp.protocol.StatusRequest;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends administrative requests, and composes backup and restore from them. Immutable. */
+public final class DefaultAdmin implements Admin {
+    private static final Logger LOG = LoggerFactory.getLogger(DefaultAdmin.class);
+
+    private static final int BACKUP_PAGE_KEY_COUNT = 2000;
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ViewstampClient client;
+    private final Consumer<Route> routeCache;
+    private final ClientContext context;
+    private final long timeoutNanos;
+
+    public DefaultAdmin(ViewstampClient client, Consumer<Route> routeCache, ClientContext context, long timeoutNanos) {
+        this.client = client;
+this.routeCache = routeCache;
+        this.context = context;
+        this.timeoutNanos = timeoutNanos;
+    }
+
+    @Override
+    public Admin withTimeout(Duration timeout) {
+        return new DefaultAdmin(client, routeCache, context, Durations.toPositiveNanos("timeout", timeout));
+    }
+
+    @Override
+    public CompletableFuture<AdminResponse> callAsync(AdminRequest request) {
+        ResponseFuture<AdminResponse> future = new ResponseFuture<>(context, response -> {
+            if (response.getAdmin().hasRoute()) {
+                // The new namespace is usable at once, before gossip has spread its route.
+                Route route = response.getAdmin().getRoute();
+                routeCache.accept(route);
+            }
+            return response.getAdmin();
+        });
+        Failure failure = Failures.checkRequestSize(request);
+        if (failure != null) {
+            future.fail(failure);
+            return future;
+        }
+        long deadlineNanos = context.getNowNanos() + timeoutNanos;
+        context.runOnLoop(
+                () -> new AdminCall(context.getCore().getAnyNodeCalls(), request, deadlineNanos, future).start());
+        return future;
+    }
+
+    @Override
+    public void setQuota(String name, long quotaBytes) {
+        Namespace namespace = client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+        Command command = Command.newBuilder()
+                .setSetQuota(SetQuotaRequest.newBuilder().setQuotaBytes(quotaBytes))
+                .build();
+        Blocking.call(() -> namespace.getRaw().execute(command));
+    }
+
+    /** Checks the feature levels here, because a node of an earlier release does not. The catalog has no locks. */
+    @Override
+    public Route forceRecovery(String namespace) {
+        if (NamespaceNames.isValid(namespace)) {
+            ClusterStatus status = getLocalStatus();
+            List<String> outdatedNodes = status.getNodesList().stream()
+                    .filter(node -> !node.getState().equals("removed")
+                            || node.getName().equals(status.getCatalog().getPrimary()))
+                    .filter(node -> node.getFeatureLevel() <= FeatureLevel.INITIAL)
+                    .map(NodeStatus::getName)
+                    .toList();
+            if (!outdatedNodes.isEmpty()) {
+                throw ViewstampException.of(
+                        FailureCode.FAILED_PRECONDITION,
+                        "a forced recovery could give a lock a second holder, because the nodes " + outdatedNodes
+                                + " are reported with feature level 1; upgrade each node of version 0.1.0, or remove it if it is gone");
+            }
+        }
+        return Admin.super.forceRecovery(namespace);
+    }
+
+    @Override
+    public BackupProgress backupNamespace(String name, OutputStream output, Consumer<BackupProgress> progress)
+            throws IOException {
+        Namespace namespace = client.getNamespace(name).withTimeout(Duration.ofNanos(timeoutNanos));
+        BackupSource source = describeSource(namespace);
+        Page page = namespace.getRange(KeyRange.all(), BACKUP_PAGE_KEY_COUNT);
+        Namespace snapshot = namespace.atRevision(page.revision());
+        BackupFile.Writer writer = new BackupFile.Writer(output, page.revision(), source);
+        while (true) {
+            for (Entry entry : page.entries()) {
+                if (entry.sessionId() == 0) {
+                    writer.writeEntry(entry);
+                }
+            }
+            progress.accept(writer.getProgress());
+            if (!page.hasMore()) {
+                return writer.finish();
+            }
+            ByteString lastKey = page.entries().get(page.entries().size() - 1).key();
+            page = snapshot.getRange(KeyRange.all().startAfter(lastKey), BACKUP_PAGE_KEY_COUNT);
+        }
+    }
+
+    private BackupSource describeSource(Namespace namespace) {
+        long successorDelayMillis = namespace.getInfo().getSuccessorDelayMillis();
+        return BackupSource.newBuilder()
+                .setClusterId(getLocalStatus().getClusterId())
+                .setNamespace(namespace.getName())
+                .setSuccessorDelayMillis(successorDelayMillis)
+                .build();
+    }
+
+    @Override
+    public BackupProgress verifyBackup(Path file) throws IOException {
+        return BackupFile.readBlocks(file, (block, blockProgress) -> {}).total();
+    }
+
+    @Override
+    public BackupProgress restoreNamespace(String name, int replicaCount, Path file, Consumer<BackupProgress> progress)
+            throws IOException {
+        BackupFile.Summary verified = BackupFile.readBlocks(file, (block, blockProgress) -> {});
+        BackupProgress total = verified.total();
+        boolean hasAwaitedLocks = awaitLocksIfCatalogIsOutdated(name, verified.source());
+        progress.accept(new BackupProgress(total.revision(), 0, 0));
+        // A backup has no quota. One that nearly fills the default gets a margin for the accounting overhead and
+        // growth.
+        long requiredBytes = 2 * total.byteCount() + 256 * total.keyCount();
+        long groupId = createNamespace(CreateNamespaceRequest.newBuilder()
+                        .setNamespace(name)
+                        .setReplicaCount(replicaCount)
+                        .setQuotaBytes(requiredBytes > Limits.DEFAULT_QUOTA_BYTES ? requiredBytes : 0)
+                        .setRestore(true)
+                        .setRestoredKeyCount(total.keyCount())
+                        .setRestoredBytes(total.byteCount())
+                        .build())
+                .getGroupId();
+        BackupFile.Summary imported;
+        try {
+            imported = importKeys(name, groupId, file, total, progress);
+        } catch (IOException | RuntimeException e) {
+            abortRestore(name, groupId, e);
+            throw e;
+        }
+        BackupSource.Builder source = imported.source().toBuilder();
+        if (hasAwaitedLocks) {
+            source.clearSuccessorDelayMillis();
+        }
+        call(AdminRequest.newBuilder()
+                .setFinishRestore(FinishRestoreRequest.newBuilder()
+                        .setNamespace(name)
+                        .setGroupId(groupId)
+                        .setBackupRevision(total.revision())
+                        .setSource(source)));
+        return total;
+    }
+
+    /**
+     * A group of feature level 1 accepts locks during its grant delay. Only a catalog of level 3 delays its activation
+     * instead, and any member of the catalog can become its primary. Returns true if it has waited.
+     */
+    private boolean awaitLocksIfCatalogIsOutdated(String name, BackupSource source) throws InterruptedIOException {
+        ClusterStatus status = getLocalStatus();
+        Map<String, Integer> levelsByNode = status.getNodesList().stream()
+                .filter(node -> !node.getState().equals("removed")
+                        || status.getCatalog().getMembersList().stream()
+                                .anyMatch(member -> member.getNode().equals(node.getName())))
+                .collect(Collectors.toMap(NodeStatus::getName, NodeStatus::getFeatureLevel));
+        if (levelsByNode.values().stream().allMatch(level -> level > FeatureLevel.INITIAL)
+                || status.getCatalog().getMembersList().stream()
+                        .allMatch(member -> levelsByNode.getOrDefault(member.getNode(), 0) >= 3)) {
+            return false;
+        }
+        long delayMillis = Math.max(
+                Limits.MAX_CANDIDATE_TTL_MILLIS,
+                Math.min(source.getSuccessorDelayMillis(), Limits.MAX_GRANT_DELAY_MILLIS));
+        LOG.warn(
+                "The restore of namespace {} starts in {} ms, once earlier locks have expired, because a node has feature level 1",
+                name,
+                delayMillis);
+        try {
+            Thread.sleep(delayMillis);
+            return true;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the restore of namespace " + name + " was interrupted before any change");
+        }
+    }
+
+    /** A node that has not joined would report only itself, and no cluster id. */
+    private ClusterStatus getLocalStatus() {
+        AdminRequest request = AdminRequest.newBuilder()
+                .setStatus(StatusRequest.newBuilder().setLocalOnly(true))
+                .build();
+        return Blocking.call(() -> {
+            ResponseFuture<ClusterStatus> future = new ResponseFuture<>(
+                    context, response -> response.getAdmin().getStatus());
+            long deadlineNanos = context.getNowNanos() + timeoutNanos;
+            context.runOnLoop(() -> new AdminCall(context.getCore().getAnyNodeCalls(), request, deadlineNanos, future)
+                    .requireJoinedNode()
+                    .start());
+            return future;
+        });
+    }
+
+    private BackupFile.Summary importKeys(
+            String name, long groupId, Path file, BackupProgress total, Consumer<BackupProgress> progress)
+            throws IOException {
+        BackupFile.Summary imported = BackupFile.readBlocks(file, (block, blockProgress) -> {
+            call(AdminRequest.newBuilder()
+                    .setImportKeys(ImportKeysRequest.newBuilder()
+                            .setNamespace(name)
+                            .setGroupId(groupId)
+                            .setKeys(block)));
+            progress.accept(blockProgress);
+        });
+        if (!imported.total().equals(total)) {
+            throw new IOException(
+                    "backup file " + file + " changed during the restore: " + total + " became " + imported.total());
+        }
+        return imported;
+    }
+
+    /** Frees the name and the imported keys. If this fails, the catalog does it once the restore has been idle for 60 s. */
+    private void abortRestore(String name, long groupId, Exception cause) {
+        try {
+            withTimeout(Duration.ofNanos(Math.min(timeoutNanos, ABORT_TIMEOUT.toNanos())))
+                    .call(AdminRequest.newBuilder()
+                            .setImportKeys(ImportKeysRequest.newBuilder()
+                                    .setNamespace(name)
+                                    .setGroupId(groupId)
+                                    .setAbort(true)));
+        } catch (RuntimeException e) {
+            cause.addSuppressed(e);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.viewstamp.client.internal.session;
+
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.core.call.Call;
+import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.WatchGrantsRequest;
+import org.jspecify.annotations.Nullable;
+
+/** The stream of one session's grants. Its first update lists them all, so reopening it repairs a missed report. */
+final class GrantStream implements Completion {
+    private static final long MAX_IDLE_NANOS = 60 * Durations.SECOND_NANOS;
+
+    /** One refusal per renewal, so a session that awaits grants holds them unreported for about one TTL at most. */
+    private static final int MAX_REFUSAL_COUNT = 3;
+
+    private final DefaultSession session;
+    private int refusalCount;
+
+    /** Each campaign opens the stream too, so refusals before this time are not counted. */
+    private long nextCountedRefusalNanos;
+
+    private @Nullable Call call;
+
+    /** {@link Durations#NEVER} while the stream is not needed or waits for its first update. */
+    private long reopenNanos = Durations.NEVER;
+
+    GrantStream(DefaultSession session) {
+        this.session = session;
+    }
+
+    void open() {
+        if (call == null) {
+            reopenNanos = Durations.NEVER;
+            call = Call.createStream(
+                            session.getNamespace().getChannel(),
+                            () -> Request.newBuilder()
+                                    .setWatchGrants(
+                                            WatchGrantsRequest.newBuilder().setSession(session.getReference())),
+                            this)
+                    .pinToGroup(session.getGroupId());
+            call.start();
+        }
+    }
+
+    void close() {
+        reopenNanos = Durations.NEVER;
+        if (call != null) {
+            call.cancelStream();
+            call = null;
+        }
+    }
+
+    void reopenIfIdle(long nowNanos) {
+        if (nowNanos >= reopenNanos) {
+            close();
+            open();
+        }
+    }
+
+    @Override
+    public void onSuccess(Response response) {
+        refusalCount = 0;
+        reopenNanos = session.getContext().getNowNanos() + MAX_IDLE_NANOS;
+        session.dispatchUpdate(response.getWatchGrants());
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        long nowNanos = session.getContext().getNowNanos();
+        if (nowNanos >= nextCountedRefusalNanos) {
+            refusalCount++;
+            nextCountedRefusalNanos = nowNanos + session.getTtlNanos() / (MAX_REFUSAL_COUNT + 1);
+        }
+        // A member at its limit of streams, as after a failover, still has the session.
+        if (failure.getCode() == FailureCode.LIMIT_EXCEEDED && refusalCount <= MAX_REFUSAL_COUNT) {
+            call = null;
+            reopenNanos = 0;
+        } else {
+            session.end(LossReason.SESSION_ENDED, failure);
+        }
+    }
+}

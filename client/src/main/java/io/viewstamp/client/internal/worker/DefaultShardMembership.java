@@ -1,0 +1,514 @@
+package io.viewstamp.client.internal.worker;
+
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.session.DefaultSession;
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.Leadership;
+import io.viewstamp.client.LossReason;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardMembership;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.core.runtime.DeadlineTimer;
+import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.protocol.ClearStuckMemberRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.LeaveShardSetRequest;
+import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.protocol.ShardResignReason;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One membership in a shard set, from the join to the acknowledged leave. Each token is acted on at most once, so a
+ * repeated or delayed grant cannot revive a shard that was released.
+ */
+final class DefaultShardMembership implements ShardMembership {
+    private final DefaultSession session;
+    private final ShardRegistry registry;
+    private final JoinShardSetRequest join;
+    private final String shardSet;
+    private final ShardListener listener;
+    private final ShardRegistry.SetId setId;
+    private final ShardOptions options;
+    private final Signal joined = new Signal();
+    private final Signal left = new Signal();
+
+    /** The grants that have been handed to the application and not yet released. */
+    private final Set<ShardHolder> runningHolders = new LinkedHashSet<>();
+
+    /** The latest of those for each shard. Read by any thread. */
+    private final Map<Integer, ShardHolder> holders = new ConcurrentSkipListMap<>();
+
+    /** Tokens that arrived while the session's deadline had passed, by shard. */
+    private final NavigableMap<Integer, Long> undeliveredTokens = new TreeMap<>();
+
+    private final Map<Integer, Long> highestTokens = new HashMap<>();
+
+    /** By index, the revision at which the session resigned from the plain election with that shard's name. */
+    private final Map<Integer, Long> resignedRevisions = new HashMap<>(0);
+
+    /** Fires when a token has been undelivered for one TTL. */
+    private final DeadlineTimer deliveryTimer;
+
+    /** Grants up to this revision belong to an earlier membership or candidacy of the session. */
+    private long tokenFloor;
+
+    /** Fires when the shards of the session's earlier memberships in this set have stopped. */
+    private Signal previousStopped = Signal.allOf(List.of());
+
+    /** Reports of replaced members may precede the join's result, and may concern an earlier membership. */
+    private final Set<Long> replacedMemberIds = new HashSet<>(0);
+
+    /** Null until the join's result arrives, and for a namespace at feature level 1. */
+    private @Nullable ShardMembershipInfo info;
+
+    /** Null until the set is told to grant this member nothing more; fires when it has confirmed that. */
+    private @Nullable Signal grantsStopped;
+
+    /** Grants that were given up at the release timeout, and whose callback has not returned. */
+    private int overdueCount;
+
+    /** True if the application has left before any replacement or loss of the session. */
+    private boolean hasLeftInOrder;
+
+    /** True if the join's future has failed, so that the application never got this membership. */
+    private boolean isAbandoned;
+
+    private boolean joinSent;
+    private boolean isMember;
+    private boolean leaving;
+    private boolean leaveSent;
+    private volatile boolean replaced;
+
+    DefaultShardMembership(
+            DefaultSession session, ShardRegistry registry, JoinShardSetRequest join, ShardOptions options, ShardListener listener) {
+        this.session = session;
+this.registry = registry;
+        this.join = join;
+        this.shardSet = join.getShardSet();
+        this.listener = listener;
+        this.setId = new ShardRegistry.SetId(session.getNamespace().getChannel().getName(), shardSet);
+        this.options = options;
+        this.deliveryTimer = new DeadlineTimer(session.getContext().getRuntime(), this::declineUndeliveredShards);
+    }
+
+    @Override
+    public Optional<Leadership> getOwnership(int shard) {
+        return Optional.ofNullable(holders.get(shard))
+                .filter(ShardHolder::isOwner)
+                .map(ShardHolder::getOwnership);
+    }
+
+    @Override
+    public List<Integer> getOwnedShards() {
+        return holders.keySet().stream().filter(this::isOwner).toList();
+    }
+
+    @Override
+    public boolean isReplaced() {
+        return replaced;
+    }
+
+    @Override
+    public CompletableFuture<Void> leaveAsync() {
+        // The leave is queued before the losses, so that no resigned shard is granted to this member again.
+        CompletableFuture<Void> future = session.getContext()
+                .runRelease(
+                        "leaving shard set '" + shardSet + "'",
+                        session.getNamespace().getTimeoutNanos(),
+                        this::startLeave,
+                        this::createStoppedSignal,
+                        ShardHolder.isCallbackBlocking(this::equals));
+        holders.values().forEach(holder -> holder.getOwnership().requestLoss(LossReason.RESIGNED));
+        return future;
+    }
+
+    DefaultSession getSession() {
+        return session;
+    }
+
+    ShardRegistry.SetId getSetId() {
+        return setId;
+    }
+
+    ShardOptions getOptions() {
+        return options;
+    }
+
+    ShardListener getListener() {
+        return listener;
+    }
+
+    /** True if the callbacks of both memberships may act on the same state of the application. */
+    @SuppressWarnings("ReferenceEquality") // Two equal listeners can be different workers.
+    boolean isSameWorker(DefaultShardMembership other) {
+        return listener == other.listener || join.getValue().equals(other.join.getValue());
+    }
+
+    /** Returns a signal that fires once every present grant is released by the listener or has timed out. */
+    Signal createStoppedSignal() {
+        return Signal.allOf(Stream.concat(
+                        Stream.of(previousStopped), runningHolders.stream().map(ShardHolder::getStopped))
+                .toList());
+    }
+
+    /** Gives up a shard on which work cannot start. */
+    void declineShard(ShardHolder holder) {
+        if (info != null) {
+            holder.getOwnership().endLeadership(LossReason.RESIGNED);
+            return;
+        }
+        // At feature level 1 the set has no backoff, and is likely to grant the shard to this worker again.
+        session.getContext()
+                .getRuntime()
+                .getLoop()
+                .schedule(() -> holder.getOwnership().endLeadership(LossReason.RESIGNED), Durations.SECOND_NANOS);
+    }
+
+    /** Ends a grant whose work has stopped, and fires {@code released} when the cluster has confirmed that. */
+    void releaseShard(ShardHolder holder, Signal released) {
+        if (!leaving && !session.isOpen()) {
+            // Another thread has noticed the close before its task has run.
+            startLeave();
+        }
+        holders.remove(holder.getShard(), holder);
+        runningHolders.remove(holder);
+        ShardResignReason reason = holder.getResignReason();
+        if (leaving && grantsStopped == null) {
+            left.addListener(released::fire);
+        } else {
+            resignShard(holder.getOwnership().getFencingToken(), reason, released);
+        }
+        if (reason == ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT) {
+            overdueCount++;
+            Signal.allOf(List.of(released, holder.getFinished())).addListener(failure -> onOverdueCallbackReturned());
+        }
+        continueLeave();
+    }
+
+    @Nullable
+    Failure checkNames() {
+        Failure failure = Failures.checkName("shardSet", shardSet);
+        return failure != null ? failure : Failures.checkName("instanceId", join.getInstanceId());
+    }
+
+    boolean hasGrant(int shard) {
+        return holders.containsKey(shard) || (!leaving && undeliveredTokens.containsKey(shard));
+    }
+
+    void onElectionResigned(int shard, long revision) {
+        resignedRevisions.put(shard, revision);
+    }
+
+    boolean isLeaving() {
+        return leaving;
+    }
+
+    boolean hasLeftInOrder() {
+        return hasLeftInOrder;
+    }
+
+    Signal joinAfter(@Nullable DefaultShardMembership previous) {
+        if (previous == null) {
+            sendJoin();
+        } else {
+            previousStopped = previous.createStoppedSignal();
+            previous.left.addListener(failure -> {
+                tokenFloor = previous.tokenFloor;
+                sendJoin();
+            });
+        }
+        return joined;
+    }
+
+    /** Ends a membership that never took effect. */
+    Signal reject(Failure failure) {
+        leaving = true;
+        joined.fire(failure);
+        left.fire(null);
+        return joined;
+    }
+
+    /** Undoes a join whose future has failed. Unlike a leave, this does not make the next join a first one. */
+    void abandonJoin() {
+        isAbandoned = true;
+        leaveWithReason(LossReason.RESIGNED);
+    }
+
+    Signal startLeave() {
+        hasLeftInOrder |= !leaving && session.findExpiryReason() == null;
+        leaveWithReason(LossReason.RESIGNED);
+        return left;
+    }
+
+    void onReplaced(long memberId) {
+        replacedMemberIds.add(memberId);
+        leaveIfReplaced();
+    }
+
+    void onGrant(int shard, Grant grant) {
+        long token = grant.getToken();
+        long highestToken = highestTokens.getOrDefault(shard, tokenFloor);
+        if (!joinSent
+                || leaveSent
+                || left.hasFired()
+                || token <= tokenFloor
+                || token < highestToken
+                || token < resignedRevisions.getOrDefault(shard, 0L)
+                || (shard >= join.getShardCount() && !join.getAcceptsResize())) {
+            return;
+        }
+        ShardHolder holder = holders.get(shard);
+        if (token > highestToken) {
+            highestTokens.put(shard, token);
+            undeliveredTokens.put(shard, token);
+        }
+        if (holder != null && holder.getOwnership().getToken() != token) {
+            // The earlier grant has ended, so this is no handoff.
+            holder.getOwnership().endLeadership(LossReason.DEADLINE_PASSED);
+        } else if (holder != null && grant.getReleaseRequested()) {
+            holder.getOwnership().endLeadership(LossReason.RELEASE_REQUESTED);
+        }
+        if (grant.getReleaseRequested() && undeliveredTokens.remove(shard) != null) {
+            resignShard(
+                    new FencingToken(grant.getElection(), token),
+                    ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED,
+                    new Signal());
+        }
+        deliverGrants();
+    }
+
+    void deliverGrants() {
+        // Only the join's result shows whether the node has understood the options.
+        boolean isAccepted = isMember || !ShardJoins.hasBindingOptions(join);
+        while (isAccepted && !undeliveredTokens.isEmpty() && !leaving && session.canLead()) {
+            Map.Entry<Integer, Long> grant = Objects.requireNonNull(undeliveredTokens.pollFirstEntry());
+            ShardHolder holder = new ShardHolder(this, grant.getKey(), grant.getValue());
+            holders.put(grant.getKey(), holder);
+            runningHolders.add(holder);
+            holder.startWork();
+        }
+        if (undeliveredTokens.isEmpty()) {
+            deliveryTimer.cancel();
+        } else {
+            deliveryTimer.wakeAt(session.getContext().getNowNanos() + session.getTtlNanos());
+        }
+    }
+
+    /** Renewals that are acknowledged too late to lead with still keep the session, and its grants, alive. */
+    private void declineUndeliveredShards() {
+        while (!undeliveredTokens.isEmpty()) {
+            Map.Entry<Integer, Long> grant = Objects.requireNonNull(undeliveredTokens.pollFirstEntry());
+            resignShard(
+                    FencingToken.forShard(shardSet, grant.getKey(), grant.getValue()),
+                    ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED,
+                    new Signal());
+        }
+    }
+
+    void loseShards(LossReason reason) {
+        holders.values().forEach(holder -> holder.getOwnership().endLeadership(reason));
+    }
+
+    private void sendJoin() {
+        if (leaving || !session.isOpen()) {
+            reject(session.createEndedFailure());
+            return;
+        }
+        ProcessStart processStart =
+                join.getInstanceId().isEmpty() ? null : registry.selectProcessStart(getInstanceId());
+        if (processStart != null && processStart.deferJoin(setId.namespace(), this::sendJoin)) {
+            return;
+        }
+        joinSent = true;
+        tokenFloor = Math.max(tokenFloor, session.getResignedRevision());
+        session.openGrantStream();
+        JoinShardSetRequest.Builder builder = join.toBuilder();
+        if (processStart != null) {
+            builder.setIncarnation(registry.getIncarnation(getInstanceId(), processStart));
+            processStart.startJoin(builder, setId.namespace());
+        }
+        JoinShardSetRequest request = builder.build();
+        session.executeUntilResponse(
+                Command.newBuilder().setJoinShardSet(request).build(),
+                this::updatePendingJoin,
+                result -> {
+                    onJoinResult(result);
+                    recordJoinOutcome(processStart, request, /* isRefused= */ info == null);
+                },
+                failure -> {
+                    reportJoinFailure(failure);
+                    recordJoinOutcome(
+                            processStart, request, /* isRefused= */ session.isOpen() && !isReplacement(failure));
+                    reject(failure);
+                },
+                failure -> {
+                    isMember = true;
+                    reportJoinFailure(failure);
+                    recordJoinOutcome(processStart, request, /* isRefused= */ false);
+                    leaveWithReason(LossReason.RESIGNED);
+                });
+    }
+
+    /** If this process is replaced in another set while the join is pending, further attempts are not first joins. */
+    private Command updatePendingJoin(Command command) {
+        if (command.getJoinShardSet().getIncarnation() != 0
+                || !registry.replacedInstanceIds.contains(join.getInstanceId())) {
+            return command;
+        }
+        return command.toBuilder()
+                .setJoinShardSet(
+                        command.getJoinShardSet().toBuilder().setIncarnation(1).setStartedElsewhere(true))
+                .build();
+    }
+
+    /** Only a refused join leaves no record: after any other, a further first join could displace a successor. */
+    private void recordJoinOutcome(
+            @Nullable ProcessStart processStart, JoinShardSetRequest request, boolean isRefused) {
+        if (processStart == null) {
+            return;
+        }
+        long incarnation = request.getIncarnation();
+        if (info != null) {
+            incarnation = info.getIncarnation();
+            processStart.raiseTime(info.getStartMicros());
+        }
+        if (!isRefused) {
+            registry
+                    .recordJoin(
+                            getInstanceId(),
+                            processStart,
+                            incarnation == 0 ? session.getReference().getGeneration() : incarnation);
+            if ((info != null && !isAbandoned) || hasLeftInOrder) {
+                processStart.recordMembership(this);
+            }
+        }
+        processStart.endJoin(request, setId.namespace(), /* isAccepted= */ info != null);
+    }
+
+    private static boolean isReplacement(Failure failure) {
+        return failure.getCode() == FailureCode.ALREADY_EXISTS
+                && failure.getMessage().startsWith("instance_id=");
+    }
+
+    private void reportJoinFailure(Failure failure) {
+        leaving = true;
+        boolean isReplaced = isReplacement(failure);
+        if (isReplaced) {
+            reportReplacement();
+        }
+        joined.fire(isReplaced ? null : failure);
+    }
+
+    private void onJoinResult(CommandResult result) {
+        isMember = true;
+        if (result.hasMembership()) {
+            info = result.getMembership();
+            leaveIfReplaced();
+        } else if (ShardJoins.hasBindingOptions(join)) {
+            leaving = true;
+            joined.fire(Failures.create(
+                    FailureCode.FAILED_PRECONDITION,
+                    "an instance id, a weight and a maximum of shards need feature level 2: upgrade all nodes"));
+        }
+        deliverGrants();
+        joined.fire(null);
+        continueLeave();
+    }
+
+    private ShardRegistry.InstanceId getInstanceId() {
+        return new ShardRegistry.InstanceId(setId, join.getInstanceId());
+    }
+
+    ShardRegistry getRegistry() {
+return registry;
+    }
+
+    private void leaveIfReplaced() {
+        if (info != null && replacedMemberIds.contains(info.getMemberId()) && !leaving && session.isOpen()) {
+            reportReplacement();
+            grantsStopped = Signal.allOf(List.of());
+            leaveWithReason(LossReason.RELEASE_REQUESTED);
+        }
+    }
+
+    private void reportReplacement() {
+        replaced = true;
+        registry.replacedInstanceIds.add(join.getInstanceId());
+        LoggerFactory.getLogger(DefaultShardMembership.class)
+                .info(
+                        "a newer process has taken over instance id '{}' in shard set '{}'",
+                        join.getInstanceId(),
+                        shardSet);
+        Signal.allOf(List.of(left, createStoppedSignal()))
+                .addListener(
+                        failure -> session.getContext().createSerialExecutor().execute(listener::onReplaced));
+    }
+
+    private void resignShard(FencingToken token, ShardResignReason reason, Signal released) {
+        ResignRequest.Builder request = ResignRequest.newBuilder()
+                .setElection(token.election())
+                .setSession(session.getReference())
+                .setToken(token.token())
+                .setReason(reason);
+        session.releaseGrants(Command.newBuilder().setResign(request).build(), revision -> {}, released);
+    }
+
+    private void onOverdueCallbackReturned() {
+        if (--overdueCount == 0 && info != null && !leaving) {
+            ClearStuckMemberRequest.Builder request =
+                    ClearStuckMemberRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
+            // A refusal leaves the member without new shards, which is safe and visible in the set's status.
+            session.executeUntilResponse(
+                    Command.newBuilder().setClearStuckMember(request).build(), result -> {}, failure -> {});
+        }
+    }
+
+    private void leaveWithReason(LossReason reason) {
+        leaving = true;
+        continueLeave();
+        loseShards(reason);
+    }
+
+    /** Stops new grants while shards are being released, and leaves afterwards, unless a close will do that. */
+    private void continueLeave() {
+        if (!leaving || !isMember || leaveSent) {
+            return;
+        }
+        LeaveShardSetRequest.Builder request =
+                LeaveShardSetRequest.newBuilder().setShardSet(shardSet).setSession(session.getReference());
+        if (runningHolders.isEmpty()) {
+            leaveSent = true;
+            // A repeated start_leaving_shard_set must not follow the leave, where it could end a later membership.
+            Signal.allOf(grantsStopped == null ? List.of() : List.of(grantsStopped))
+                    .addListener(failure -> session.releaseGrantsUnlessClosing(
+                            Command.newBuilder().setLeaveShardSet(request).build(),
+                            revision -> tokenFloor = revision,
+                            left));
+        } else if (grantsStopped == null && info != null) {
+            grantsStopped = new Signal();
+            session.releaseGrants(
+                    Command.newBuilder().setStartLeavingShardSet(request).build(), revision -> {}, grantsStopped);
+        }
+    }
+}

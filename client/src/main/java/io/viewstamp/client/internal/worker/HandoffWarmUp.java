@@ -1,0 +1,45 @@
+package io.viewstamp.client.internal.worker;
+
+import io.viewstamp.client.internal.session.DefaultSession;
+import io.viewstamp.client.FencingToken;
+import io.viewstamp.client.ShardListener;
+import io.viewstamp.client.ShardOptions;
+import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.GrantsUpdate;
+
+/**
+ * Takes one shard through a grant, a release and a leave in an offline session, before a client's first join. A deployed
+ * process runs that code once, while its shards have no owner, and loading and linking it there takes far longer than
+ * the handoff. See journal/decisions/shard-handoff.md.
+ */
+final class HandoffWarmUp implements ShardListener {
+    /** No real set has this name. */
+    private static final String SHARD_SET = "";
+
+    private HandoffWarmUp() {}
+
+    static void runOncePerClient(DefaultSession joiningSession, ShardRegistry registry) {
+        if (registry.isWarmedUp) {
+            return;
+        }
+        registry.isWarmedUp = true;
+        DefaultSession session = joiningSession.createOfflineSession();
+        ShardOptions options = ShardOptions.defaults();
+        DefaultShardMembership membership = new DefaultShardMembership(
+                session, registry, ShardJoins.createRequest(SHARD_SET, 1, "", options).build(), options, new HandoffWarmUp());
+        ((ShardMemberships) session.getShards()).startMembership(SHARD_SET, membership);
+        FencingToken token = FencingToken.forShard(SHARD_SET, 0, 1);
+        Grant.Builder grant = Grant.newBuilder().setElection(token.election()).setToken(token.token());
+        session.dispatchUpdate(GrantsUpdate.newBuilder().addGrants(grant).build());
+        session.dispatchUpdate(GrantsUpdate.newBuilder()
+                .addGrants(grant.setReleaseRequested(true))
+                .build());
+        membership.createStoppedSignal().addListener(failure -> membership.startLeave());
+    }
+
+    @Override
+    public void onAcquired(int shard, long token) {}
+
+    @Override
+    public void onReleased(int shard) {}
+}
