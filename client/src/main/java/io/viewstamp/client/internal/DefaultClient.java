@@ -1,15 +1,5 @@
 package io.viewstamp.client.internal;
 
-import io.viewstamp.client.internal.concurrent.VoidFuture;
-import io.viewstamp.client.internal.concurrent.SerialExecutor;
-import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.internal.request.ClientContext;
-import io.viewstamp.client.internal.request.DefaultRawNamespace;
-import io.viewstamp.client.internal.session.DefaultSession;
-import io.viewstamp.client.internal.session.SessionKeeper;
-import io.viewstamp.client.internal.worker.ShardRegistry;
-import io.viewstamp.client.internal.worker.ShardMemberships;
-import io.viewstamp.client.internal.admin.DefaultAdmin;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.ClientCounter;
 import io.viewstamp.client.ConnectionListener;
@@ -20,6 +10,16 @@ import io.viewstamp.client.core.call.ClientCore;
 import io.viewstamp.client.core.call.NamespaceChannel;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.admin.DefaultAdmin;
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.concurrent.VoidFuture;
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
+import io.viewstamp.client.internal.session.DefaultSession;
+import io.viewstamp.client.internal.session.SessionKeeper;
+import io.viewstamp.client.internal.worker.ShardMemberships;
+import io.viewstamp.client.internal.worker.ShardRegistry;
 import io.viewstamp.client.spi.ClientLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,13 +72,18 @@ public final class DefaultClient implements ViewstampClient {
         return namespaces.getOrCreate(name, key -> {
             NamespaceChannel channel = new NamespaceChannel(context.getCore(), key);
             return new DefaultNamespace(
-                    new DefaultRawNamespace(context, channel, timeoutNanos), new SessionKeeper(context, channel, session -> new ShardMemberships(session, shardRegistry)));
+                    new DefaultRawNamespace(context, channel, timeoutNanos),
+                    new SessionKeeper(context, channel, session -> new ShardMemberships(session, shardRegistry)));
         });
     }
 
     @Override
     public Admin getAdmin() {
-        return new DefaultAdmin(this, route -> getHandle(route.getNamespace()).getRaw().getChannel().offerRoute(route), context, timeoutNanos);
+        return new DefaultAdmin(
+                this,
+                route -> getHandle(route.getNamespace()).getRaw().getChannel().offerRoute(route),
+                context,
+                timeoutNanos);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.viewstamp.client.internal.admin;
 
-import io.viewstamp.client.internal.request.ClientContext;
-import io.viewstamp.client.internal.request.ResponseFuture;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Admin;
 import io.viewstamp.client.BackupProgress;
@@ -9,12 +7,14 @@ import io.viewstamp.client.Blocking;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
-import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.Page;
+import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.core.routing.AdminCall;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.request.ResponseFuture;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.AdminResponse;
 import io.viewstamp.protocol.BackupSource;
@@ -59,7 +59,7 @@ public final class DefaultAdmin implements Admin {
 
     public DefaultAdmin(ViewstampClient client, Consumer<Route> routeCache, ClientContext context, long timeoutNanos) {
         this.client = client;
-this.routeCache = routeCache;
+        this.routeCache = routeCache;
         this.context = context;
         this.timeoutNanos = timeoutNanos;
     }

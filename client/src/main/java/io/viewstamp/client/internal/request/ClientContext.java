@@ -1,13 +1,13 @@
 package io.viewstamp.client.internal.request;
 
-import io.viewstamp.client.internal.concurrent.VoidFuture;
+import io.viewstamp.client.core.call.ClientCore;
+import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.Failures;
 import io.viewstamp.client.internal.concurrent.ElasticExecutor;
 import io.viewstamp.client.internal.concurrent.FutureExecutor;
 import io.viewstamp.client.internal.concurrent.SerialExecutor;
 import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.core.call.ClientCore;
-import io.viewstamp.client.core.runtime.ClientRuntime;
-import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.concurrent.VoidFuture;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.FailureCode;
@@ -19,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -120,12 +119,12 @@ public final class ClientContext {
     }
 
     public Executor getListenerExecutor() {
- return listenerExecutor;
-}
+        return listenerExecutor;
+    }
 
-public @Nullable Executor getFallbackExecutor() {
-return fallbackExecutor;
-}
+    public @Nullable Executor getFallbackExecutor() {
+        return fallbackExecutor;
+    }
 
     /**
      * Runs {@code operation} on the loop and returns a future of the signal that it returns. The operation continues

@@ -1,7 +1,7 @@
 package io.viewstamp.client.internal.request;
 
-import io.viewstamp.client.internal.concurrent.ClientFuture;
 import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.internal.concurrent.ClientFuture;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Response;
 import java.util.function.Function;

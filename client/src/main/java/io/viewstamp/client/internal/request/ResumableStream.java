@@ -1,15 +1,15 @@
 package io.viewstamp.client.internal.request;
 
-import io.viewstamp.client.internal.concurrent.ClientFuture;
-import io.viewstamp.client.internal.concurrent.VoidFuture;
-import io.viewstamp.client.internal.concurrent.SerialExecutor;
-import io.viewstamp.client.internal.concurrent.Signal;
 import com.google.protobuf.MessageLite;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.Subscription;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.core.call.Call;
 import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.internal.concurrent.ClientFuture;
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.concurrent.VoidFuture;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;

@@ -1,11 +1,11 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.internal.concurrent.Signal;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.core.runtime.DeadlineTimer;
+import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.spi.ClientLoop;
 import io.viewstamp.protocol.CampaignRequest;
 import io.viewstamp.protocol.Command;

@@ -1,13 +1,13 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.internal.concurrent.VoidFuture;
-import io.viewstamp.client.internal.concurrent.SerialExecutor;
-import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.internal.request.ClientContext;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.concurrent.VoidFuture;
+import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.ProclaimRequest;
 import java.util.ArrayList;

@@ -1,10 +1,5 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.internal.concurrent.ClientFuture;
-import io.viewstamp.client.internal.concurrent.VoidFuture;
-import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.internal.request.ClientContext;
-import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
@@ -16,15 +11,17 @@ import io.viewstamp.client.core.call.Call;
 import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.concurrent.ClientFuture;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.concurrent.VoidFuture;
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
-import io.viewstamp.protocol.JoinShardSetRequest;
-import io.viewstamp.protocol.Limits;
-import io.viewstamp.protocol.ReplacedMembership;
 import io.viewstamp.protocol.ResignRequest;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.protocol.SessionRef;
@@ -107,7 +104,7 @@ public final class DefaultSession implements Session {
                 ttlNanos - (long) (ttlNanos * context.getRuntime().getSettings().driftMarginFraction());
         this.deadlineNanos = firstSendNanos + validityNanos;
         this.endedFuture = context.createEventFuture();
-this.shards = keeper.createShards(this);
+        this.shards = keeper.createShards(this);
     }
 
     @Override
@@ -167,7 +164,7 @@ this.shards = keeper.createShards(this);
     @Override
     public CompletableFuture<ShardMembership> joinShardSetAsync(
             String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener) {
-return shards.joinShardSet(shardSet, shardCount, workerName, options, listener);
+        return shards.joinShardSet(shardSet, shardCount, workerName, options, listener);
     }
 
     @Override
@@ -199,8 +196,8 @@ return shards.joinShardSet(shardSet, shardCount, workerName, options, listener);
     }
 
     public SessionShards getShards() {
-return shards;
-}
+        return shards;
+    }
 
     public SessionKeeper getKeeper() {
         return keeper;
@@ -344,7 +341,7 @@ return shards;
 
     /** Ends this session's candidacy or grant in a plain election. */
     void resign(String election, Signal released) {
-if (shards.hasGrant(election)) {
+        if (shards.hasGrant(election)) {
             // A campaign for a shard has had no effect, and the resignation would end the shard's grant.
             released.fire(null);
             return;
@@ -359,7 +356,7 @@ if (shards.hasGrant(election)) {
     private void onResigned(String election, long revision) {
         resigningElections.remove(election);
         resignedRevision = Math.max(resignedRevision, revision);
-shards.onElectionResigned(election, revision);
+        shards.onElectionResigned(election, revision);
     }
 
     public long getResignedRevision() {
@@ -376,7 +373,7 @@ shards.onElectionResigned(election, revision);
     public Signal startClose() {
         stopLeading(LossReason.RESIGNED);
         shards.startLeave();
-shards.createStoppedSignal().addListener(failure -> sendClose());
+        shards.createStoppedSignal().addListener(failure -> sendClose());
         return ended;
     }
 
@@ -432,7 +429,7 @@ shards.createStoppedSignal().addListener(failure -> sendClose());
     }
 
     public void dispatchUpdate(GrantsUpdate update) {
-update.getReplacedMembershipsList().forEach(shards::onReplaced);
+        update.getReplacedMembershipsList().forEach(shards::onReplaced);
         update.getGrantsList().forEach(this::dispatchGrant);
     }
 

@@ -1,16 +1,16 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.internal.concurrent.ClientFuture;
-import io.viewstamp.client.internal.request.ClientContext;
-import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.Session;
 import io.viewstamp.client.core.call.Call;
 import io.viewstamp.client.core.call.NamespaceChannel;
-import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Completion;
+import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.concurrent.ClientFuture;
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.RenewSessionsRequest;
@@ -20,8 +20,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Renews the sessions of one namespace, in batches and with one timer. A session is due after a third of its TTL;
@@ -45,16 +45,17 @@ public final class SessionKeeper {
         long tryingSinceNanos = Durations.NEVER;
     }
 
-    public SessionKeeper(ClientContext context, NamespaceChannel channel, Function<DefaultSession, SessionShards> shardsFactory) {
-this.shardsFactory = shardsFactory;
+    public SessionKeeper(
+            ClientContext context, NamespaceChannel channel, Function<DefaultSession, SessionShards> shardsFactory) {
+        this.shardsFactory = shardsFactory;
         this.context = context;
         this.channel = channel;
         this.deadlineTimer = new DeadlineTimer(context.getRuntime(), this::runTimer);
     }
 
     SessionShards createShards(DefaultSession session) {
-return shardsFactory.apply(session);
-}
+        return shardsFactory.apply(session);
+    }
 
     public List<DefaultSession> listSessions() {
         return List.copyOf(schedules.keySet());

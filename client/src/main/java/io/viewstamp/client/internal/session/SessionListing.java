@@ -1,11 +1,11 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.internal.concurrent.ClientFuture;
-import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.client.SessionOverview;
 import io.viewstamp.client.core.call.Call;
 import io.viewstamp.client.core.runtime.Completion;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.concurrent.ClientFuture;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ListSessionsRequest;

@@ -1,51 +1,19 @@
 package io.viewstamp.client.internal.session;
 
-import io.viewstamp.client.internal.concurrent.Signal;
-import com.google.protobuf.ByteString;
-import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
-import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
-import io.viewstamp.client.core.call.Call;
-import io.viewstamp.client.core.runtime.Completion;
-import io.viewstamp.client.core.runtime.Durations;
-import io.viewstamp.client.core.runtime.Failures;
-import io.viewstamp.protocol.Command;
-import io.viewstamp.protocol.CommandResult;
-import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.protocol.Grant;
-import io.viewstamp.protocol.GrantsUpdate;
-import io.viewstamp.protocol.JoinShardSetRequest;
-import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ReplacedMembership;
-import io.viewstamp.protocol.ResignRequest;
-import io.viewstamp.protocol.SessionInfo;
-import io.viewstamp.protocol.SessionRef;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** The shard memberships of one session, as that session drives them. Confined to the loop, except where stated. */
 public interface SessionShards {
     /** Callable from any thread. */
-    CompletableFuture<ShardMembership> joinShardSet(String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener);
+    CompletableFuture<ShardMembership> joinShardSet(
+            String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener);
 
     boolean hasMemberships();
 

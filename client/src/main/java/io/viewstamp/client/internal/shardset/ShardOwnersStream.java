@@ -1,8 +1,8 @@
 package io.viewstamp.client.internal.shardset;
 
+import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.internal.request.DefaultRawNamespace;
 import io.viewstamp.client.internal.request.ResumableStream;
-import io.viewstamp.client.StreamListener;
 import io.viewstamp.protocol.ObserveShardSetRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;

@@ -1,7 +1,5 @@
 package io.viewstamp.client.internal.watch;
 
-import io.viewstamp.client.internal.concurrent.ClientFuture;
-import io.viewstamp.client.internal.request.ClientContext;
 import com.google.protobuf.ByteString;
 import io.viewstamp.client.Entry;
 import io.viewstamp.client.KeyRange;
@@ -13,6 +11,8 @@ import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.client.core.runtime.ClientRuntime;
 import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.internal.concurrent.ClientFuture;
+import io.viewstamp.client.internal.request.ClientContext;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.WatchResponse;
 import io.viewstamp.timing.ExponentialBackoff;
@@ -105,7 +105,9 @@ public final class DefaultPrefixCache implements PrefixCache, StreamListener<Wat
                     .listAsync(keys)
                     .thenCompose(page -> {
                         installPage(page);
-                        return namespace.getRaw().watch(WatchEventDispatcher.createWatch(keys, page.revision() + 1), this);
+                        return namespace
+                                .getRaw()
+                                .watch(WatchEventDispatcher.createWatch(keys, page.revision() + 1), this);
                     })
                     .thenAccept(this::installWatch)
                     .whenComplete((unused, error) -> {

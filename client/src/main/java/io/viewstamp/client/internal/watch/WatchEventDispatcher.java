@@ -1,15 +1,15 @@
 package io.viewstamp.client.internal.watch;
 
-import io.viewstamp.client.internal.concurrent.SerialExecutor;
-import io.viewstamp.client.internal.request.DefaultRawNamespace;
-import io.viewstamp.client.internal.request.WatchStream;
-import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Entry;
+import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.Watch;
 import io.viewstamp.client.WatchEvent;
 import io.viewstamp.client.WatchListener;
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.request.DefaultRawNamespace;
+import io.viewstamp.client.internal.request.WatchStream;
 import io.viewstamp.protocol.Event;
 import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.WatchResponse;

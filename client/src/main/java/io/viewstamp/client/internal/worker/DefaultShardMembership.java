@@ -1,7 +1,5 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.internal.session.DefaultSession;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
@@ -11,6 +9,8 @@ import io.viewstamp.client.ShardOptions;
 import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.session.DefaultSession;
 import io.viewstamp.protocol.ClearStuckMemberRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
@@ -101,9 +101,13 @@ final class DefaultShardMembership implements ShardMembership {
     private volatile boolean replaced;
 
     DefaultShardMembership(
-            DefaultSession session, ShardRegistry registry, JoinShardSetRequest join, ShardOptions options, ShardListener listener) {
+            DefaultSession session,
+            ShardRegistry registry,
+            JoinShardSetRequest join,
+            ShardOptions options,
+            ShardListener listener) {
         this.session = session;
-this.registry = registry;
+        this.registry = registry;
         this.join = join;
         this.shardSet = join.getShardSet();
         this.listener = listener;
@@ -394,11 +398,10 @@ this.registry = registry;
             processStart.raiseTime(info.getStartMicros());
         }
         if (!isRefused) {
-            registry
-                    .recordJoin(
-                            getInstanceId(),
-                            processStart,
-                            incarnation == 0 ? session.getReference().getGeneration() : incarnation);
+            registry.recordJoin(
+                    getInstanceId(),
+                    processStart,
+                    incarnation == 0 ? session.getReference().getGeneration() : incarnation);
             if ((info != null && !isAbandoned) || hasLeftInOrder) {
                 processStart.recordMembership(this);
             }
@@ -441,7 +444,7 @@ this.registry = registry;
     }
 
     ShardRegistry getRegistry() {
-return registry;
+        return registry;
     }
 
     private void leaveIfReplaced() {

@@ -1,9 +1,9 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.internal.session.DefaultSession;
 import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.internal.session.DefaultSession;
 import io.viewstamp.protocol.Grant;
 import io.viewstamp.protocol.GrantsUpdate;
 
@@ -26,7 +26,11 @@ final class HandoffWarmUp implements ShardListener {
         DefaultSession session = joiningSession.createOfflineSession();
         ShardOptions options = ShardOptions.defaults();
         DefaultShardMembership membership = new DefaultShardMembership(
-                session, registry, ShardJoins.createRequest(SHARD_SET, 1, "", options).build(), options, new HandoffWarmUp());
+                session,
+                registry,
+                ShardJoins.createRequest(SHARD_SET, 1, "", options).build(),
+                options,
+                new HandoffWarmUp());
         ((ShardMemberships) session.getShards()).startMembership(SHARD_SET, membership);
         FencingToken token = FencingToken.forShard(SHARD_SET, 0, 1);
         Grant.Builder grant = Grant.newBuilder().setElection(token.election()).setToken(token.token());

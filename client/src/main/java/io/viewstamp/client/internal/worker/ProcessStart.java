@@ -1,9 +1,9 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.ClientRuntime;
+import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import java.util.HashMap;
 import java.util.Map;

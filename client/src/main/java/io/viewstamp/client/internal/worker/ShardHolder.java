@@ -1,9 +1,5 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.internal.concurrent.SerialExecutor;
-import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.internal.request.ClientContext;
-import io.viewstamp.client.internal.session.DefaultLeadership;
 import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED;
 import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_DEADLINE_PASSED;
 import static io.viewstamp.protocol.ShardResignReason.SHARD_RESIGN_REASON_DECLINED;
@@ -14,6 +10,10 @@ import io.viewstamp.client.FencingToken;
 import io.viewstamp.client.LossReason;
 import io.viewstamp.client.core.runtime.DeadlineTimer;
 import io.viewstamp.client.core.runtime.Durations;
+import io.viewstamp.client.internal.concurrent.SerialExecutor;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.request.ClientContext;
+import io.viewstamp.client.internal.session.DefaultLeadership;
 import io.viewstamp.client.internal.worker.ShardRegistry.ListenerState;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.ShardResignReason;
@@ -88,8 +88,7 @@ final class ShardHolder implements DefaultLeadership.Holder {
         this.context = membership.getSession().getContext();
         this.shard = shard;
         this.isSerial = !membership.getOptions().hasParallelCallbacks();
-        this.listenerState =
-                membership.getRegistry().getListenerState(membership.getSetId(), membership.getListener());
+        this.listenerState = membership.getRegistry().getListenerState(membership.getSetId(), membership.getListener());
         this.executor = new SerialExecutor(this::submitCallbacks);
         this.ownership = new DefaultLeadership(
                 membership.getSession(),

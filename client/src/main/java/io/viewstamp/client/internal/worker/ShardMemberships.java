@@ -1,49 +1,24 @@
 package io.viewstamp.client.internal.worker;
 
-import io.viewstamp.client.internal.concurrent.ClientFuture;
-import io.viewstamp.client.internal.concurrent.VoidFuture;
-import io.viewstamp.client.internal.concurrent.Signal;
-import io.viewstamp.client.internal.session.DefaultSession;
-import io.viewstamp.client.internal.session.SessionShards;
-import com.google.protobuf.ByteString;
-import io.viewstamp.client.Leadership;
 import io.viewstamp.client.LossReason;
-import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
-import io.viewstamp.client.core.call.Call;
-import io.viewstamp.client.core.runtime.Completion;
-import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
-import io.viewstamp.protocol.Command;
-import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.client.internal.concurrent.ClientFuture;
+import io.viewstamp.client.internal.concurrent.Signal;
+import io.viewstamp.client.internal.concurrent.VoidFuture;
+import io.viewstamp.client.internal.session.DefaultSession;
+import io.viewstamp.client.internal.session.SessionShards;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Grant;
-import io.viewstamp.protocol.GrantsUpdate;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ReplacedMembership;
-import io.viewstamp.protocol.ResignRequest;
-import io.viewstamp.protocol.SessionInfo;
-import io.viewstamp.protocol.SessionRef;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The shard memberships of one session, by set. Routes the session's grants to them. */
@@ -62,7 +37,8 @@ public final class ShardMemberships implements SessionShards {
     }
 
     @Override
-    public CompletableFuture<ShardMembership> joinShardSet(String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener) {
+    public CompletableFuture<ShardMembership> joinShardSet(
+            String shardSet, int shardCount, String workerName, ShardOptions options, ShardListener listener) {
         ShardJoins.checkListener(listener);
         JoinShardSetRequest join = ShardJoins.createRequest(shardSet, shardCount, workerName, options)
                 .setSession(session.getReference())
@@ -76,57 +52,57 @@ public final class ShardMemberships implements SessionShards {
                 (ClientFuture<ShardMembership>) joined.<ShardMembership>thenApply(unused -> membership);
         future.runOnFailure(() -> session.getContext().runOnLoop(membership::abandonJoin));
         return future;
-}
+    }
 
     @Override
     public boolean hasMemberships() {
-return !memberships.isEmpty();
-}
+        return !memberships.isEmpty();
+    }
 
     @Override
     public boolean hasGrant(String election) {
-NamedShard shard = findShard(election);
-return shard != null && shard.membership().hasGrant(shard.index());
-}
+        NamedShard shard = findShard(election);
+        return shard != null && shard.membership().hasGrant(shard.index());
+    }
 
     @Override
     public void onGrant(Grant grant) {
-NamedShard shard = findShard(grant.getElection());
-if (shard != null) {
-shard.membership().onGrant(shard.index(), grant);
-}
-}
+        NamedShard shard = findShard(grant.getElection());
+        if (shard != null) {
+            shard.membership().onGrant(shard.index(), grant);
+        }
+    }
 
     @Override
     public void onReplaced(ReplacedMembership replaced) {
-DefaultShardMembership membership = memberships.get(replaced.getShardSet());
-if (membership != null) {
-membership.onReplaced(replaced.getMemberId());
-}
-}
+        DefaultShardMembership membership = memberships.get(replaced.getShardSet());
+        if (membership != null) {
+            membership.onReplaced(replaced.getMemberId());
+        }
+    }
 
     @Override
     public void onElectionResigned(String election, long revision) {
-NamedShard shard = findShard(election);
-if (shard != null) {
-shard.membership().onElectionResigned(shard.index(), revision);
-}
-}
+        NamedShard shard = findShard(election);
+        if (shard != null) {
+            shard.membership().onElectionResigned(shard.index(), revision);
+        }
+    }
 
     @Override
     public void deliverGrants() {
-memberships.values().forEach(DefaultShardMembership::deliverGrants);
-}
+        memberships.values().forEach(DefaultShardMembership::deliverGrants);
+    }
 
     @Override
     public void loseShards(LossReason reason) {
-memberships.values().forEach(membership -> membership.loseShards(reason));
-}
+        memberships.values().forEach(membership -> membership.loseShards(reason));
+    }
 
     @Override
     public void startLeave() {
-memberships.values().forEach(DefaultShardMembership::startLeave);
-}
+        memberships.values().forEach(DefaultShardMembership::startLeave);
+    }
 
     @Override
     public Signal createStoppedSignal() {
@@ -137,8 +113,8 @@ memberships.values().forEach(DefaultShardMembership::startLeave);
 
     @Override
     public boolean isCallbackBlocking() {
-return ShardHolder.isCallbackBlocking(membership -> session.equals(membership.getSession()));
-}
+        return ShardHolder.isCallbackBlocking(membership -> session.equals(membership.getSession()));
+    }
 
     Signal startMembership(String shardSet, DefaultShardMembership membership) {
         Failure invalidName = membership.checkNames();
@@ -166,5 +142,4 @@ return ShardHolder.isCallbackBlocking(membership -> session.equals(membership.ge
         int index = Integer.parseInt(shardText);
         return index < Limits.MAX_SHARD_COUNT ? new NamedShard(membership, index) : null;
     }
-
 }

@@ -1,8 +1,8 @@
 package io.viewstamp.client.internal.worker;
 
+import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.internal.concurrent.Signal;
 import io.viewstamp.client.internal.request.ClientContext;
-import io.viewstamp.client.ShardListener;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -96,7 +96,10 @@ public final class ShardRegistry {
     ListenerState getListenerState(SetId setId, ShardListener listener) {
         return listenersBySet
                 .computeIfAbsent(setId, key -> new IdentityHashMap<>(2))
-                .computeIfAbsent(listener, key -> new ListenerState(new ShardCallbackQueue(context.getListenerExecutor(), context.getFallbackExecutor(), context::getNowNanos)));
+                .computeIfAbsent(
+                        listener,
+                        key -> new ListenerState(new ShardCallbackQueue(
+                                context.getListenerExecutor(), context.getFallbackExecutor(), context::getNowNanos)));
     }
 
     /** Adds {@code holder} and returns the earlier holders of its shard. */
