@@ -40,12 +40,12 @@ public final class EtcdDomain {
         return new EtcdDomain("." + matcher.group(1).toLowerCase(Locale.ROOT));
     }
 
-    String getHostName(String namespace) {
+    public String getHostName(String namespace) {
         return namespace + suffix;
     }
 
     /** Returns NAME for each NAME.DOMAIN in {@code authority}. */
-    List<String> findNamespaces(@Nullable String authority) {
+    public List<String> findNamespaces(@Nullable String authority) {
         if (suffix.isEmpty() || authority == null) {
             return List.of();
         }
@@ -59,7 +59,7 @@ public final class EtcdDomain {
     }
 
     /** Rejects a host name that a resolver's search list may have shortened from NAME.DOMAIN, or extended. */
-    void checkUnrelated(@Nullable String authority) {
+    public void checkUnrelated(@Nullable String authority) {
         if (suffix.isEmpty() || authority == null) {
             return;
         }

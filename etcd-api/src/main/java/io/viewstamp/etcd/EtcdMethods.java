@@ -124,7 +124,7 @@ public final class EtcdMethods {
 
     private EtcdMethods() {}
 
-    static <Q extends MessageLite, R extends MessageLite> MethodDescriptor<Q, R> describeMethod(
+    public static <Q extends MessageLite, R extends MessageLite> MethodDescriptor<Q, R> describeMethod(
             MethodType type, String fullName, Q request, R response) {
         return MethodDescriptor.newBuilder(ProtoLiteUtils.marshaller(request), ProtoLiteUtils.marshaller(response))
                 .setType(type)

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of an {@link EtcdServer}.
+ * The settings of an {@code EtcdServer}.
  *
  * @param nodeName the name of the node in this process
  * @param nodeAddress a HOST:PORT at which that node serves the native protocol

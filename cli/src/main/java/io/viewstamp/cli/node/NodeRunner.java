@@ -6,7 +6,7 @@ import io.viewstamp.cli.process.Signal;
 import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.etcd.EtcdOptions;
-import io.viewstamp.etcd.EtcdServer;
+import io.viewstamp.etcd.server.EtcdServer;
 import io.viewstamp.monitoring.MonitoringOptions;
 import io.viewstamp.monitoring.MonitoringServer;
 import io.viewstamp.protocol.HostAndPort;

@@ -10,7 +10,7 @@ import io.viewstamp.etcd.EtcdAddress;
 import io.viewstamp.etcd.EtcdDomain;
 import io.viewstamp.etcd.EtcdMethods;
 import io.viewstamp.etcd.EtcdOptions;
-import io.viewstamp.etcd.EtcdServer;
+import io.viewstamp.etcd.server.EtcdServer;
 import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.FailureCode;

@@ -1,0 +1,18 @@
+package io.viewstamp.etcd.call;
+
+import io.grpc.Attributes;
+import io.grpc.Metadata;
+
+/** Decides whether a call may proceed. Runs on an event loop before each request message, so it must not block. */
+@FunctionalInterface
+public interface Authorizer {
+    Authorizer ALLOW_ALL = (connection, headers, namespace, access) -> {};
+
+    enum Access {
+        READ,
+        WRITE
+    }
+
+    /** Throws a {@link StatusRuntimeException} to end the call with its status. */
+    void checkAccess(Attributes connection, Metadata headers, String namespace, Access access);
+}

@@ -1,0 +1,188 @@
+package io.viewstamp.etcd.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.grpc.Attributes;
+import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.etcd.budget.BufferBudget.Priority;
+import io.viewstamp.etcd.budget.BufferBudget.Reservation;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.security.Authenticator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of an etcd client: its open calls, the input that no call has requested, and its transfer rate. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class ClientConnection extends ChannelDuplexHandler {
+    public static final Attributes.Key<ClientConnection> ATTRIBUTE = Attributes.Key.create("viewstamp-connection");
+
+    /** A connection is stalled if, at its present rate, its transfers would take more intervals than this. */
+    private static final int MAX_TRANSFER_INTERVAL_COUNT = 12;
+
+    /** Applies while buffers are short. */
+    private static final int MAX_EMPTY_CALL_COUNT = 128;
+
+    public final Channel channel;
+    public final LoopConnections loopConnections;
+    public final @Nullable Authenticator authenticator;
+    final Set<CallListener<?, ?>> calls = new HashSet<>();
+    /** The calls whose first message has not arrived. */
+    final Set<CallListener<?, ?>> emptyCalls = new HashSet<>();
+
+    private final Reservation unrequestedInput;
+    private boolean isAuthenticated;
+    private @Nullable ClientPings pings;
+    private long transferredBytes;
+    private long pendingBytesAtIntervalStart;
+
+    public ClientConnection(Channel channel, LoopConnections loopConnections, @Nullable Authenticator authenticator) {
+        this.channel = channel;
+        this.loopConnections = loopConnections;
+        this.authenticator = authenticator;
+        isAuthenticated = authenticator == null;
+        unrequestedInput = loopConnections.budget.createReservation(Priority.SHORT_CALL);
+    }
+
+    public boolean isAuthenticated() {
+        return isAuthenticated;
+    }
+
+    public void onAuthenticated() {
+        if (!isAuthenticated) {
+            isAuthenticated = true;
+            loopConnections.unauthenticatedConnections.setHeldBytes(this, 0);
+        }
+    }
+
+    /** May close this connection or another one without a credential. */
+    void limitUnauthenticatedBytes() {
+        if (!isAuthenticated && channel.isOpen()) {
+            loopConnections.unauthenticatedConnections.setHeldBytes(this, sumPendingBytes());
+        }
+    }
+
+    /** Throws if calls that cost their client only a header would take the buffers that others need. */
+    void checkEmptyCallCount() {
+        if (emptyCalls.size() >= MAX_EMPTY_CALL_COUNT && loopConnections.budget.isNearlyExhausted()) {
+            throw ViewstampException.of(FailureCode.OVERLOADED, loopConnections.budget.describeRefusal());
+        }
+    }
+
+    /** Completes once every frame that the client had sent by now has been handled. */
+    CompletableFuture<Boolean> startRoundTrip() {
+        if (!channel.isOpen()) {
+            return CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException());
+        }
+        if (pings == null) {
+            pings = new ClientPings(channel, channel.pipeline().get(Http2ConnectionHandler.class));
+        }
+        return pings.startRoundTrip();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        loopConnections.addConnection(this);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        loopConnections.removeConnection(this);
+        loopConnections.unauthenticatedConnections.setHeldBytes(this, 0);
+        unrequestedInput.close();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        countBytes(message);
+        context.fireChannelRead(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        context.fireChannelReadComplete();
+        reserveUnrequestedInput();
+        limitUnauthenticatedBytes();
+        if (!isAuthenticated && !channel.isWritable()) {
+            // The unread refusals are in no budget.
+            closeChannel();
+        }
+    }
+
+    /** HTTP/2 writes only what the socket and the client's flow-control window accept. */
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        countBytes(message);
+        context.write(message, promise);
+    }
+
+    private void countBytes(Object message) {
+        transferredBytes += message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
+    }
+
+    private void reserveUnrequestedInput() {
+        Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
+        if (handler != null) {
+            Http2Connection http2 = handler.connection();
+            if (!unrequestedInput.tryResize(http2.local().flowController().unconsumedBytes(http2.connectionStream()))) {
+                closeChannel();
+            }
+        }
+    }
+
+    private long sumPendingBytes() {
+        long pendingBytes = unrequestedInput.getSizeBytes();
+        for (CallListener<?, ?> listener : calls) {
+            pendingBytes += listener.call.getTransferBytes();
+        }
+        return pendingBytes;
+    }
+
+    /** Starts the next interval, and returns true if the connection was stalled in the last one. */
+    boolean finishInterval() {
+        reserveUnrequestedInput();
+        long pendingBytes = sumPendingBytes();
+        boolean isStalled =
+                transferredBytes * MAX_TRANSFER_INTERVAL_COUNT < Math.min(pendingBytes, pendingBytesAtIntervalStart);
+        pendingBytesAtIntervalStart = pendingBytes;
+        transferredBytes = 0;
+        return isStalled;
+    }
+
+    /**
+     * Sends a frame that gRPC clients report as RESOURCE_EXHAUSTED with {@code reason}. The connection stays open, because
+     * a reset could overtake the frame.
+     */
+    public void refuseConnection(String reason) {
+        Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
+        ChannelHandlerContext context = channel.pipeline().context(handler);
+        handler.encoder()
+                .frameWriter()
+                .writeGoAway(
+                        context,
+                        0,
+                        Http2Error.ENHANCE_YOUR_CALM.code(),
+                        Unpooled.copiedBuffer(reason, UTF_8),
+                        context.newPromise());
+        context.flush();
+    }
+
+    /** Bypasses HTTP/2 and TLS, which would wait for the client. */
+    public void closeChannel() {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            first.close();
+        }
+    }
+}

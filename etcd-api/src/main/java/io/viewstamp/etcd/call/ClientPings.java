@@ -1,0 +1,84 @@
+package io.viewstamp.etcd.call;
+
+import io.grpc.Status;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.viewstamp.etcd.keyspace.Futures;
+import io.viewstamp.etcd.keyspace.Keyspace;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/2 round trips to the client of one connection, with one PING in flight. */
+final class ClientPings extends Http2FrameListenerDecorator {
+    /** Differs from the payloads of gRPC's own pings. */
+    private static final long PAYLOAD = 0x7669657773746D70L;
+
+    private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
+            "the call was not applied, because its client acknowledged no HTTP/2 PING within timeout_millis="
+                    + Keyspace.TIMEOUT.toMillis());
+
+    private final Http2ConnectionHandler handler;
+    private final ChannelHandlerContext context;
+    private @Nullable CompletableFuture<Boolean> sentPing;
+    private @Nullable CompletableFuture<Boolean> nextPing;
+
+    /** {@code channel} must be open. */
+    ClientPings(Channel channel, Http2ConnectionHandler handler) {
+        super(handler.decoder().frameListener());
+        this.handler = handler;
+        context = channel.pipeline().context(handler);
+        handler.decoder().frameListener(this);
+        var _ = channel.closeFuture().addListener(_ -> {
+            failPing(sentPing);
+            failPing(nextPing);
+        });
+    }
+
+    private static void failPing(@Nullable CompletableFuture<Boolean> ping) {
+        if (ping != null) {
+            ping.completeExceptionally(Status.CANCELLED.asRuntimeException());
+        }
+    }
+
+    /** Completes once every frame that the client had sent by now has been handled, or fails after {@link Keyspace#TIMEOUT}. */
+    CompletableFuture<Boolean> startRoundTrip() {
+        CompletableFuture<Boolean> ping = nextPing == null ? new CompletableFuture<>() : nextPing;
+        nextPing = ping;
+        if (sentPing == null) {
+            sendNextPing();
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        var timer = context.executor()
+                .schedule(
+                        () -> result.completeExceptionally(TIMED_OUT.asRuntimeException()),
+                        Keyspace.TIMEOUT.toMillis(),
+                        TimeUnit.MILLISECONDS);
+        Futures.onCompletion(ping, result::complete, result::completeExceptionally);
+        var _ = result.whenComplete((_, _) -> timer.cancel(false));
+        return result;
+    }
+
+    private void sendNextPing() {
+        sentPing = nextPing;
+        nextPing = null;
+        if (sentPing != null) {
+            var _ = handler.encoder().writePing(context, false, PAYLOAD, context.newPromise());
+            context.flush();
+        }
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext readContext, long payload) throws Http2Exception {
+        CompletableFuture<Boolean> ping = sentPing;
+        if (payload == PAYLOAD && ping != null) {
+            sendNextPing();
+            ping.complete(true);
+        } else {
+            super.onPingAckRead(readContext, payload);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.viewstamp.etcd.kv;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.CompactRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.TxnResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** etcd's KV service, except for {@link RangeCall}. */
+public final class KeyCalls {
+
+    public static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+    private KeyCalls() {}
+
+    public static CompletableFuture<Etcd.PutResponse> putKey(Keyspace keyspace, Etcd.PutRequest request) {
+        return keyspace.executeAfterGrantDelay(Command.newBuilder().setPut(NativeRequests.toPut(request)))
+                .thenApply(result -> EtcdResponses.toPut(result.getPut(), keyspace.createHeader(result.getRevision())));
+    }
+
+    /** From feature level 3, fails with FENCED if {@code request} selects a single key and that has a lease. */
+    public static CompletableFuture<Etcd.DeleteRangeResponse> deleteRange(
+            Keyspace keyspace, Etcd.DeleteRangeRequest request) {
+        return keyspace.execute(Command.newBuilder()
+                        .setDeleteRange(NativeRequests.toDeleteRange(request))
+                        .setMaxAcquisitionRevision(0))
+                .thenApply(result -> EtcdResponses.toDeleteRange(
+                        result.getDeleteRange(), keyspace.createHeader(result.getRevision())));
+    }
+
+    public static CompletableFuture<Etcd.TxnResponse> executeTxn(
+            Keyspace keyspace,
+            Etcd.TxnRequest request,
+            Function<Command.Builder, CompletableFuture<CommandResult>> commandExecutor) {
+        TxnRequest.Builder txn = NativeRequests.toTxn(request);
+        CompletableFuture<TxnResponse> response = isReadOnly(request)
+                ? keyspace.read(Request.newBuilder().setReadTxn(txn)).thenApply(Response::getReadTxn)
+                : commandExecutor.apply(Command.newBuilder().setTxn(txn)).thenApply(CommandResult::getTxn);
+        return response.thenApply(result -> EtcdResponses.toTxn(result, keyspace.createHeader(result.getRevision())));
+    }
+
+    public static boolean isReadOnly(Etcd.TxnRequest request) {
+        return isReadOnly(request.getSuccessList()) && isReadOnly(request.getFailureList());
+    }
+
+    public static boolean isReadOnly(List<Etcd.RequestOp> branch) {
+        for (Etcd.RequestOp operation : branch) {
+            if (operation.hasPut()
+                    || operation.hasDeleteRange()
+                    || (operation.hasTxn() && !isReadOnly(operation.getTxn()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public static CompletableFuture<Etcd.HeaderResponse> compactHistory(
+            Keyspace keyspace, Etcd.CompactionRequest request) {
+        return keyspace.execute(Command.newBuilder()
+                        .setCompact(CompactRequest.newBuilder().setRevision(Math.max(0, request.getRevision()))))
+                .thenApply(result -> keyspace.createHeaderResponse(result.getRevision()));
+    }
+}

@@ -1,0 +1,117 @@
+package io.viewstamp.etcd.kv;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.viewstamp.etcd.call.ChunkMarshaller;
+import io.viewstamp.etcd.keyspace.Futures;
+import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.RangeResponse;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/**
+ * One Range call. etcd returns a whole range at once, whereas the namespace returns pages. Those after the first are kept
+ * encoded: as objects, small keys would take five times the memory, and the collector would copy each.
+ */
+public final class RangeCall {
+    /** Bounds the memory of the response, which is a single message. */
+    private static final long MAX_RANGE_BYTES = 64L * 1024 * 1024;
+
+    /** The objects of such a page rarely outlive a collection. */
+    static final int PAGE_KEY_COUNT = 4096;
+
+    /** The objects that hold one key of the first page. */
+    private static final long KEY_OVERHEAD_BYTES = 150;
+
+    private final Keyspace keyspace;
+    private final RangeRequest request;
+    private final LongConsumer reserveBytes;
+    private final Etcd.RangeResponse.Builder response = Etcd.RangeResponse.newBuilder();
+    private final List<ByteString> encodedPages = new ArrayList<>(0);
+    private final long startNanos = System.nanoTime();
+    private long receivedKeyCount;
+    private long receivedBytes;
+
+    /** {@code reserveBytes} receives the growing heap size of the response, and throws to end the read. */
+    public RangeCall(Keyspace keyspace, Etcd.RangeRequest etcdRequest, LongConsumer reserveBytes) {
+        RangeRequest.Builder range = NativeRequests.toRange(etcdRequest);
+        // Only in key order does the last key of a page determine the next page.
+        this.request = range.setRequireComplete(range.getSortTarget() != RangeRequest.SortTarget.KEY)
+                .build();
+        this.keyspace = keyspace;
+        this.reserveBytes = reserveBytes;
+    }
+
+    public CompletableFuture<Etcd.RangeResponse> readRange() {
+        return readPage(request.toBuilder()).thenCompose(page -> {
+            response.setHeader(keyspace.createHeader(page.getRevision())).setCount(page.getCount());
+            addKeys(page, response);
+            return request.getRevision() == 0
+                    ? Futures.recoverFrom(readPagesAfter(page), FailureCode.COMPACTED, this::restartRead)
+                    : readPagesAfter(page);
+        });
+    }
+
+    /** A compaction has removed the revision of the first page, which the client did not choose. */
+    private CompletableFuture<Etcd.RangeResponse> restartRead() {
+        if (System.nanoTime() - startNanos > Keyspace.TIMEOUT.toNanos()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("compactions have interrupted each attempt to read the range; read fewer keys")
+                    .asRuntimeException();
+        }
+        response.clear();
+        encodedPages.clear();
+        receivedKeyCount = 0;
+        receivedBytes = 0;
+        return readRange();
+    }
+
+    private CompletableFuture<RangeResponse> readPage(RangeRequest.Builder range) {
+        if (!request.getRequireComplete() && !request.getRangeEnd().isEmpty()) {
+            long remainingKeyCount = request.getLimit() == 0 ? Long.MAX_VALUE : request.getLimit() - receivedKeyCount;
+            range.setLimit(Math.min(PAGE_KEY_COUNT, remainingKeyCount));
+        }
+        return keyspace.read(Request.newBuilder().setRange(range)).thenApply(Response::getRange);
+    }
+
+    private void addKeys(RangeResponse page, Etcd.RangeResponse.Builder target) {
+        page.getKeyValuesList().forEach(keyValue -> target.addKvs(EtcdResponses.toKeyValue(keyValue)));
+        receivedKeyCount += page.getKeyValuesCount();
+    }
+
+    private CompletableFuture<Etcd.RangeResponse> readPagesAfter(RangeResponse page) {
+        if (!page.getMore() || receivedKeyCount == request.getLimit()) {
+            return CompletableFuture.completedFuture(response.setMore(page.getMore())
+                    .setUnknownFields(ChunkMarshaller.wrapChunks(encodedPages))
+                    .build());
+        }
+        receivedBytes += page.getSerializedSize();
+        if (receivedBytes > MAX_RANGE_BYTES) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("the range exceeds " + MAX_RANGE_BYTES + " bytes; read it in pages with a limit")
+                    .asRuntimeException();
+        }
+        reserveBytes.accept(receivedBytes + response.getKvsCount() * KEY_OVERHEAD_BYTES);
+        return readPage(createNextRequest(page)).thenCompose(nextPage -> {
+            Etcd.RangeResponse.Builder chunk = Etcd.RangeResponse.newBuilder();
+            addKeys(nextPage, chunk);
+            encodedPages.add(chunk.build().toByteString());
+            return readPagesAfter(nextPage);
+        });
+    }
+
+    private RangeRequest.Builder createNextRequest(RangeResponse page) {
+        ByteString lastKey = page.getKeyValues(page.getKeyValuesCount() - 1).getKey();
+        RangeRequest.Builder next = request.toBuilder()
+                .setWithCount(false)
+                .setRevision(request.getRevision() == 0 ? response.getHeader().getRevision() : request.getRevision());
+        return request.getDescending() ? next.setRangeEnd(lastKey) : next.setKey(lastKey.concat(KeyCalls.ZERO_BYTE));
+    }
+}

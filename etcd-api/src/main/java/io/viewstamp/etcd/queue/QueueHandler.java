@@ -1,0 +1,245 @@
+package io.viewstamp.etcd.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.viewstamp.client.UnavailableException;
+import io.viewstamp.etcd.call.EtcdCall;
+import io.viewstamp.etcd.call.EtcdErrors;
+import io.viewstamp.etcd.keyspace.Futures;
+import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.etcd.lease.LeaseCalls;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.TxnResponse;
+import io.viewstamp.protocol.WatchRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends a candidate to a queue of {@link QueueCalls}, and answers when it is the first. */
+public abstract class QueueHandler<Q, R> extends WaitingHandler<Q, R> {
+    /** etcd's TTL for a candidate that brings no lease. */
+    private static final long IMPLICIT_LEASE_TTL_SECONDS = 60;
+
+    private static final Duration WITHDRAWAL_RETRY_DELAY = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(QueueHandler.class);
+
+    /** Continuations run outside the gRPC context of the call. */
+    private @Nullable Context callContext;
+
+    private ByteString name = ByteString.EMPTY;
+
+    /** The key as this call wrote it; null before that. */
+    private @Nullable KeyValue candidate;
+
+    public QueueHandler(EtcdCall<R> call, Keyspace keyspace) {
+        super(call, keyspace);
+    }
+
+    abstract R createResponse(Etcd.ResponseHeader header, ByteString queueName, KeyValue holder);
+
+    final void joinQueue(ByteString queueName, long lease, ByteString value) {
+        name = queueName;
+        callContext = callContext == null ? Context.current() : callContext;
+        if (lease == 0) {
+            var grant = LeaseCalls.grantLease(
+                    keyspace,
+                    Etcd.LeaseGrantRequest.newBuilder()
+                            .setTtlSeconds(IMPLICIT_LEASE_TTL_SECONDS)
+                            .build());
+            call.retainRequestDuring(grant);
+            continueWith(grant, granted -> joinQueue(queueName, granted.getId(), value));
+            return;
+        }
+        writeCandidate(
+                PutRequest.newBuilder()
+                        .setKey(QueueCalls.getCandidateKey(name, lease))
+                        .setValue(value)
+                        .setSessionId(lease)
+                        .setReacquiresLock(true),
+                Compare.newBuilder().setModRevision(0));
+    }
+
+    /**
+     * A repeated call keeps its position, but rewrites the key, so that the failed call cannot withdraw it. Only a version that
+     * existed while this call was open is rewritten, or a delayed call would withdraw the key of its own repetition. After a
+     * second conflict any version of that key is rewritten, so that frequent writes cannot hold the call up.
+     */
+    private void writeCandidate(PutRequest.Builder put, Compare.Builder condition) {
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .addCompares(condition.setKey(put.getKey()))
+                .addSuccess(TxnOperation.newBuilder().setPut(put))
+                .addSuccess(QueueCalls.selectKey(put.getKey()))
+                .addFailure(QueueCalls.selectKey(put.getKey()));
+        CompletableFuture<CommandResult> write =
+                keyspace.executeAfterGrantDelay(Command.newBuilder().setTxn(txn), requireNonNull(callContext));
+        call.retainRequestDuring(write);
+        Futures.onCompletion(
+                write,
+                result -> {
+                    List<KeyValue> stored = result.getTxn()
+                            .getResultsList()
+                            .getLast()
+                            .getRange()
+                            .getKeyValuesList();
+                    if (!result.getTxn().getSucceeded()) {
+                        if (isEnded()) {
+                            return;
+                        }
+                        KeyValue current = stored.isEmpty() ? KeyValue.getDefaultInstance() : stored.getFirst();
+                        Compare.Builder next = condition.getModRevision() == 0
+                                ? Compare.newBuilder().setModRevision(current.getModRevision())
+                                : Compare.newBuilder().setCreateRevision(current.getCreateRevision());
+                        CompletableFuture<Boolean> confirmation = call.confirmNotCancelled();
+                        call.retainRequestDuring(confirmation);
+                        continueWith(confirmation, _ -> writeCandidate(put, next));
+                        return;
+                    }
+                    candidate = stored.getFirst();
+                    call.releaseRequest();
+                    if (isEnded()) {
+                        withdrawCandidate(false);
+                    } else {
+                        readState(0);
+                    }
+                },
+                this::failCall);
+    }
+
+    @Override
+    final void readState(long changeRevision) {
+        KeyValue own = requireNonNull(candidate);
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder().setKey(own.getKey()).setCreateRevision(own.getCreateRevision()))
+                .addSuccess(TxnOperation.newBuilder()
+                        .setRange(QueueCalls.selectFirstCandidate(name)
+                                .setMaxCreateRevision(own.getCreateRevision() - 1)
+                                .setDescending(true)
+                                .setKeysOnly(true)));
+        continueOrRetry(keyspace.read(Request.newBuilder().setReadTxn(txn)), response -> {
+            TxnResponse state = response.getReadTxn();
+            if (!state.getSucceeded()) {
+                throw EtcdErrors.SESSION_EXPIRED.asRuntimeException();
+            }
+            List<KeyValue> predecessors = state.getResults(0).getRange().getKeyValuesList();
+            if (predecessors.isEmpty()) {
+                completeCall(createResponse(keyspace.createHeader(state.getRevision()), name, own));
+            } else {
+                KeyValue predecessor = predecessors.getFirst();
+                waitForChange(List.of(
+                        selectDeletion(predecessor, state.getRevision()), selectDeletion(own, state.getRevision())));
+            }
+        });
+    }
+
+    @Override
+    protected final void onEnd(boolean isSuccessful) {
+        super.onEnd(isSuccessful);
+        // The client of a stopping node repeats its call on another, and keeps its position.
+        if (!isSuccessful && !call.isNodeStopping()) {
+            withdrawCandidate(false);
+        }
+    }
+
+    /**
+     * Deletes the key only if no other call with the same lease can have been told that it is first. Before a retry, a
+     * client's own recipe may have adopted the key without rewriting it.
+     */
+    private void withdrawCandidate(boolean isRetry) {
+        if (candidate == null) {
+            return;
+        }
+        TxnOperation.Builder deletion = TxnOperation.newBuilder()
+                .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(candidate.getKey()));
+        if (candidate.getVersion() > 1 || isRetry) {
+            RangeRequest.Builder queue = QueueCalls.selectFirstCandidate(name);
+            Compare.Builder isFirst = Compare.newBuilder()
+                    .setKey(queue.getKey())
+                    .setRangeEnd(queue.getRangeEnd())
+                    .setOperator(Compare.Operator.GREATER)
+                    .setCreateRevision(candidate.getCreateRevision() - 1);
+            deletion = TxnOperation.newBuilder()
+                    .setTxn(TxnRequest.newBuilder().addCompares(isFirst).addFailure(deletion));
+        }
+        TxnRequest.Builder txn = TxnRequest.newBuilder()
+                .addCompares(Compare.newBuilder().setKey(candidate.getKey()).setModRevision(candidate.getModRevision()))
+                .addSuccess(deletion);
+        long lease = candidate.getSessionId();
+        Futures.onCompletion(keyspace.execute(Command.newBuilder().setTxn(txn)), _ -> {}, error -> {
+            boolean isTransient =
+                    error instanceof UnavailableException || Futures.hasCode(error, FailureCode.OUTCOME_UNKNOWN);
+            if (isTransient && !call.isNodeStopping()) {
+                var _ = keyspace.schedule(() -> withdrawCandidate(true), WITHDRAWAL_RETRY_DELAY);
+            } else {
+                LOG.debug("a candidate may stay queued until lease={} ends", lease, error);
+            }
+        });
+    }
+
+    private static WatchRequest.Builder selectDeletion(KeyValue keyValue, long readRevision) {
+        return WatchRequest.newBuilder()
+                .setKey(keyValue.getKey())
+                .setStartRevision(readRevision + 1)
+                .setExcludePuts(true);
+    }
+
+    public static final class Lock extends QueueHandler<Etcd.LockRequest, Etcd.LockResponse> {
+        public Lock(EtcdCall<Etcd.LockResponse> call, Keyspace keyspace) {
+            super(call, keyspace);
+        }
+
+        @Override
+        protected void onRequest(Etcd.LockRequest request) {
+            call.reserveQueueKeys(request.getName().size());
+            joinQueue(request.getName(), request.getLease(), ByteString.EMPTY);
+        }
+
+        @Override
+        Etcd.LockResponse createResponse(Etcd.ResponseHeader header, ByteString queueName, KeyValue holder) {
+            return Etcd.LockResponse.newBuilder()
+                    .setHeader(header)
+                    .setKey(holder.getKey())
+                    .build();
+        }
+    }
+
+    public static final class Campaign extends QueueHandler<Etcd.CampaignRequest, Etcd.CampaignResponse> {
+        public Campaign(EtcdCall<Etcd.CampaignResponse> call, Keyspace keyspace) {
+            super(call, keyspace);
+        }
+
+        @Override
+        protected void onRequest(Etcd.CampaignRequest request) {
+            call.reserveQueueKeys(request.getName().size());
+            joinQueue(request.getName(), request.getLease(), request.getValue());
+        }
+
+        @Override
+        Etcd.CampaignResponse createResponse(Etcd.ResponseHeader header, ByteString queueName, KeyValue holder) {
+            return Etcd.CampaignResponse.newBuilder()
+                    .setHeader(header)
+                    .setLeader(Etcd.LeaderKey.newBuilder()
+                            .setName(queueName)
+                            .setKey(holder.getKey())
+                            .setCreateRevision(holder.getCreateRevision())
+                            .setLease(holder.getSessionId()))
+                    .build();
+        }
+    }
+}

@@ -1,0 +1,268 @@
+package io.viewstamp.etcd.server;
+
+import io.grpc.HandlerRegistry;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.viewstamp.client.ViewstampException;
+import io.viewstamp.etcd.EtcdMethods;
+import io.viewstamp.etcd.budget.BufferBudget.Priority;
+import io.viewstamp.etcd.call.Authorizer;
+import io.viewstamp.etcd.call.Authorizer.Access;
+import io.viewstamp.etcd.call.CallHandler;
+import io.viewstamp.etcd.call.CallListener;
+import io.viewstamp.etcd.call.ChunkMarshaller;
+import io.viewstamp.etcd.call.ClientConnection;
+import io.viewstamp.etcd.call.EncodedRequest;
+import io.viewstamp.etcd.call.EtcdCall;
+import io.viewstamp.etcd.call.EtcdErrors;
+import io.viewstamp.etcd.call.UnaryHandler;
+import io.viewstamp.etcd.cluster.ClusterCalls;
+import io.viewstamp.etcd.keyspace.Futures;
+import io.viewstamp.etcd.keyspace.Keyspace;
+import io.viewstamp.etcd.keyspace.NamespaceSelector;
+import io.viewstamp.etcd.kv.KeyCalls;
+import io.viewstamp.etcd.kv.RangeCall;
+import io.viewstamp.etcd.lease.KeepAliveHandler;
+import io.viewstamp.etcd.lease.LeaseCalls;
+import io.viewstamp.etcd.proto.Etcd;
+import io.viewstamp.etcd.queue.ObserveHandler;
+import io.viewstamp.etcd.queue.QueueCalls;
+import io.viewstamp.etcd.queue.QueueHandler;
+import io.viewstamp.etcd.release.ReleaseCall;
+import io.viewstamp.etcd.watch.WatchHandler;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The table of methods, and the path of every call: namespace selection, authorization, then its handler. */
+final class CallRouter extends HandlerRegistry {
+    private interface HandlerFactory<Q, R> {
+        CallHandler<Q, R> createHandler(EtcdCall<R> call, Keyspace keyspace, Metadata headers);
+    }
+
+    /** A user name and a token. */
+    private static final int MAX_AUTHENTICATE_BYTES = 16 * 1024;
+
+    private final NamespaceSelector selector;
+    private final Authorizer authorizer;
+
+    private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+
+    CallRouter(NamespaceSelector selector, boolean secured) {
+        this.selector = selector;
+        this.authorizer = secured ? new CredentialAuthorizer() : Authorizer.ALLOW_ALL;
+
+        if (secured) {
+            methods.put(
+                    EtcdMethods.AUTHENTICATE.getFullMethodName(),
+                    ServerMethodDefinition.create(
+                            EncodedRequest.deferParsing(EtcdMethods.AUTHENTICATE, MAX_AUTHENTICATE_BYTES),
+                            CallRouter::startAuthenticate));
+        }
+
+        addMethod(
+                ChunkMarshaller.allowChunks(EtcdMethods.RANGE),
+                Priority.SHORT_CALL,
+                _ -> Access.READ,
+                (call, keyspace, _) -> new UnaryHandler<>(
+                        call,
+                        keyspace,
+                        _ -> Access.READ,
+                        (view, range) -> new RangeCall(view, range, call::reserveResponse).readRange()));
+        addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
+        addRelease(EtcdMethods.DELETE_RANGE, ReleaseCall::deleteRange);
+        addRelease(
+                EtcdMethods.TXN, txn -> KeyCalls.isReadOnly(txn) ? Access.READ : Access.WRITE, ReleaseCall::executeTxn);
+        addUnary(EtcdMethods.COMPACT, _ -> Access.WRITE, KeyCalls::compactHistory);
+        addMethod(
+                ChunkMarshaller.allowChunks(EtcdMethods.WATCH),
+                Priority.LONG_CALL,
+                _ -> Access.READ,
+                (call, keyspace, _) -> new WatchHandler(call, keyspace));
+
+        addUnary(EtcdMethods.LEASE_GRANT, _ -> Access.WRITE, LeaseCalls::grantLease);
+        addRelease(EtcdMethods.LEASE_REVOKE, ReleaseCall::revokeLease);
+        addUnary(EtcdMethods.LEASE_TIME_TO_LIVE, _ -> Access.READ, LeaseCalls::describeLease);
+        addUnary(EtcdMethods.LEASE_LEASES, _ -> Access.READ, (keyspace, _) -> LeaseCalls.listLeases(keyspace));
+        addMethod(
+                EtcdMethods.LEASE_KEEP_ALIVE,
+                Priority.KEEP_ALIVE,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new KeepAliveHandler(call, keyspace));
+
+        addMethod(
+                EtcdMethods.LOCK,
+                Priority.LONG_CALL,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new QueueHandler.Lock(call, keyspace));
+        addRelease(EtcdMethods.UNLOCK, ReleaseCall::releaseLock);
+        addMethod(
+                EtcdMethods.CAMPAIGN,
+                Priority.LONG_CALL,
+                _ -> Access.WRITE,
+                (call, keyspace, _) -> new QueueHandler.Campaign(call, keyspace));
+        addUnary(EtcdMethods.PROCLAIM, _ -> Access.WRITE, QueueCalls::proclaimValue);
+        addRelease(EtcdMethods.RESIGN, ReleaseCall::resignLeadership);
+        addUnary(EtcdMethods.LEADER, _ -> Access.READ, QueueCalls::getLeader);
+        addMethod(
+                EtcdMethods.OBSERVE,
+                Priority.LONG_CALL,
+                _ -> Access.READ,
+                (call, keyspace, _) -> new ObserveHandler(call, keyspace));
+
+        addUnary(EtcdMethods.STATUS, _ -> Access.READ, (keyspace, _) -> ClusterCalls.getStatus(keyspace));
+        addUnary(EtcdMethods.ALARM, _ -> Access.READ, ClusterCalls::handleAlarm);
+        addMethod(
+                EtcdMethods.MEMBER_LIST,
+                Priority.SHORT_CALL,
+                _ -> Access.READ,
+                (call, keyspace, headers) -> new UnaryHandler<>(
+                        call,
+                        keyspace,
+                        _ -> Access.READ,
+                        (view, _) -> ClusterCalls.listMembers(view, call, headers, selector)));
+    }
+
+    @Override
+    public ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
+        ServerMethodDefinition<?, ?> method = methods.get(methodName);
+        if (method != null) {
+            return method;
+        }
+        Etcd.NoFields ignored = Etcd.NoFields.getDefaultInstance();
+        return ServerMethodDefinition.create(
+                EtcdMethods.describeMethod(MethodType.UNKNOWN, methodName, ignored, ignored),
+                (call, _) -> rejectCall(call, explainUnsupported(methodName).asRuntimeException()));
+    }
+
+    private static Status explainUnsupported(String methodName) {
+        if (methodName.equals(EtcdMethods.AUTHENTICATE.getFullMethodName())) {
+            // Clients that have credentials continue without them after this answer.
+            return EtcdErrors.AUTHENTICATION_DISABLED;
+        }
+        String reason = switch (methodName.substring(methodName.indexOf('/') + 1)) {
+            case "MemberAdd", "MemberRemove", "MemberUpdate", "MemberPromote" ->
+                "change membership with 'viewstamp node' and 'viewstamp namespace'";
+            case "MoveLeader" -> "use 'viewstamp namespace transfer-primary'";
+            case "Snapshot" -> "use 'viewstamp backup'";
+            case "Defragment", "Hash", "HashKV", "Downgrade" -> "there is no etcd database file";
+            default ->
+                methodName.startsWith("etcdserverpb.Auth/")
+                        ? "etcd's users and roles do not exist here"
+                        : "the method is unknown";
+        };
+        return Status.UNIMPLEMENTED.withDescription("Viewstamp does not support " + methodName + ": " + reason);
+    }
+
+    private <Q, R> void addUnary(
+            MethodDescriptor<Q, R> method,
+            Function<Q, Access> classifier,
+            BiFunction<Keyspace, Q, CompletableFuture<R>> function) {
+        addMethod(
+                method,
+                Priority.SHORT_CALL,
+                classifier,
+                (call, keyspace, _) -> new UnaryHandler<>(call, keyspace, classifier, function));
+    }
+
+    private <Q, R> void addRelease(
+            MethodDescriptor<Q, R> method, BiFunction<ReleaseCall, Q, CompletableFuture<R>> function) {
+        addRelease(method, _ -> Access.WRITE, function);
+    }
+
+    private <Q, R> void addRelease(
+            MethodDescriptor<Q, R> method,
+            Function<Q, Access> classifier,
+            BiFunction<ReleaseCall, Q, CompletableFuture<R>> function) {
+        addMethod(
+                method,
+                Priority.SHORT_CALL,
+                classifier,
+                (call, keyspace, _) -> new UnaryHandler<>(
+                        call,
+                        keyspace,
+                        classifier,
+                        (view, request) -> function.apply(new ReleaseCall(view, call), request)));
+    }
+
+    private <Q, R> void addMethod(
+            MethodDescriptor<Q, R> method,
+            Priority priority,
+            Function<Q, Access> classifier,
+            HandlerFactory<Q, R> factory) {
+        methods.put(
+                method.getFullMethodName(),
+                ServerMethodDefinition.create(
+                        EncodedRequest.deferParsing(method, EtcdServer.MAX_MESSAGE_BYTES),
+                        (call, headers) -> startCall(method, call, headers, priority, classifier, factory)));
+    }
+
+    private <Q, R> ServerCall.Listener<EncodedRequest> startCall(
+            MethodDescriptor<Q, R> method,
+            ServerCall<EncodedRequest, R> call,
+            Metadata headers,
+            Priority priority,
+            Function<Q, Access> classifier,
+            HandlerFactory<Q, R> factory) {
+        String namespace;
+        CallListener<Q, R> listener;
+        try {
+            namespace = selector.selectNamespace(call.getAuthority(), headers);
+            // Every call needs this much, and a caller without it must not learn whether the namespace exists.
+            authorizer.checkAccess(call.getAttributes(), headers, namespace, Access.READ);
+            listener = CallListener.admitCall(
+                    method,
+                    call,
+                    headers,
+                    priority,
+                    request -> authorizer.checkAccess(
+                            call.getAttributes(), headers, namespace, classifier.apply(request)));
+        } catch (StatusRuntimeException | ViewstampException e) {
+            return rejectCall(call, e);
+        }
+        Futures.onCompletion(
+                listener.connection.loopConnections.forwarder.findKeyspace(namespace),
+                keyspace -> {
+                    listener.keyspace = keyspace;
+                    listener.attachHandler(factory.createHandler(listener.call, keyspace, headers));
+                },
+                listener::failCall);
+        return listener;
+    }
+
+    /** Authenticate has no namespace. */
+    private static ServerCall.Listener<EncodedRequest> startAuthenticate(
+            ServerCall<EncodedRequest, Etcd.AuthenticateResponse> call, Metadata headers) {
+        try {
+            CallListener<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> listener = CallListener.admitCall(
+                    EtcdMethods.AUTHENTICATE, call, headers, selectAuthenticatePriority(call), _ -> {});
+            listener.attachHandler(new CallHandler<>(listener.call) {
+                @Override
+                protected void onRequest(Etcd.AuthenticateRequest request) {
+                    completeCall(CredentialAuthorizer.authenticateUser(this.call.getAttributes(), request));
+                }
+            });
+            return listener;
+        } catch (StatusRuntimeException | ViewstampException e) {
+            return rejectCall(call, e);
+        }
+    }
+
+    private static Priority selectAuthenticatePriority(ServerCall<?, ?> call) {
+        ClientConnection connection = call.getAttributes().get(ClientConnection.ATTRIBUTE);
+        return connection != null && connection.isAuthenticated() ? Priority.SHORT_CALL : Priority.UNAUTHENTICATED_CALL;
+    }
+
+    private static <Q> ServerCall.Listener<Q> rejectCall(ServerCall<Q, ?> call, Throwable error) {
+        EtcdErrors.closeCall(call, error);
+        return new ServerCall.Listener<>() {};
+    }
+}
