@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The revisions that the readers of one replica still need. Pins are implicit, expire, and are not replicated. They
- * only delay the entries of the {@link Compactor}, so a lost pin can cause a compaction error but no wrong answer.
+ * only delay the entries of the {@code Compactor}, so a lost pin can cause a compaction error but no wrong answer.
  */
 public final class HistoryPins {
     /** The oldest pinned revision if there is no pin. */
@@ -43,7 +43,7 @@ public final class HistoryPins {
     private final ActiveListings memberListings = new ActiveListings();
     private long nextPinId;
 
-    HistoryPins(ServiceContext context, NamespaceOptions options) {
+    public HistoryPins(ServiceContext context, NamespaceOptions options) {
         this.context = context;
         this.options = options;
     }
@@ -97,7 +97,7 @@ public final class HistoryPins {
     }
 
     /** Replaces the pin of {@code owner} without a delay; {@link #NO_REVISION} removes it. */
-    void setPin(Object owner, long revision) {
+    public void setPin(Object owner, long revision) {
         setPin(owner, revision, options.getPinTimeoutMillis());
     }
 
@@ -112,7 +112,7 @@ public final class HistoryPins {
     }
 
     /** Moves the pin of a listing in key order from the page that was just read to the next, if there is one. */
-    void onPageRead(RangeRequest request, RangeResponse page) {
+    public void onPageRead(RangeRequest request, RangeResponse page) {
         if (request.getRevision() != 0) {
             ByteString bound = request.getDescending() ? request.getRangeEnd() : request.getKey();
             NextPage owner = new NextPage(request.getRevision(), bound.hashCode());
@@ -137,7 +137,7 @@ public final class HistoryPins {
     }
 
     /** Pins {@code revision} for {@link NamespaceOptions#getPinTimeoutMillis}, or until {@link #releasePin}. */
-    void addPin(Object owner, long revision) {
+    public void addPin(Object owner, long revision) {
         addPin(owner, revision, options.getPinTimeoutMillis());
     }
 
@@ -154,7 +154,7 @@ public final class HistoryPins {
     }
 
     /** Ends a pin after a delay, in which the reader may retry its last request or watch from the listed revision. */
-    void releasePin(Object owner) {
+    public void releasePin(Object owner) {
         Pin pin = pinsByOwner.remove(owner);
         if (pin != null) {
             pinsByRevision.remove(pin);
@@ -162,14 +162,14 @@ public final class HistoryPins {
         }
     }
 
-    void addUnownedPin(long revision, long timeoutMillis) {
+    public void addUnownedPin(long revision, long timeoutMillis) {
         long expiryMillis =
                 Math.ceilDiv(getNowMillis() + timeoutMillis, EXPIRY_GRANULARITY_MILLIS) * EXPIRY_GRANULARITY_MILLIS;
         unownedPins.merge(expiryMillis, revision, Math::min);
     }
 
     /** Removes the pins whose readers will fail anyway, so that they do not keep the history at its limit. */
-    void removePinsBefore(long compactRevision) {
+    public void removePinsBefore(long compactRevision) {
         localListings.removeListingsBefore(compactRevision);
         memberListings.removeListingsBefore(compactRevision);
         while (!pinsByRevision.isEmpty() && pinsByRevision.first().revision() < compactRevision) {

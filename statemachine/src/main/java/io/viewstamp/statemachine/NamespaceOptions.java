@@ -1,5 +1,7 @@
 package io.viewstamp.statemachine;
 
+import io.viewstamp.statemachine.work.WorkBudget;
+
 /**
  * The bounds of a namespace's memory. Replicas with different options cannot diverge: the primary logs each
  * compaction, and logs the three limits of clients and responses when it activates the namespace.
@@ -39,7 +41,7 @@ public record NamespaceOptions(
         this(maxHistoryBytes, maxHistoryAgeMillis, maxClientCount, maxCachedResultBytes, maxResponseBytes, 1024);
     }
 
-    WorkBudget createWorkBudget() {
+    public WorkBudget createWorkBudget() {
         return new WorkBudget(recordsPerStep);
     }
 
@@ -49,12 +51,12 @@ public record NamespaceOptions(
     }
 
     /** Returns the age up to which history is recent: a watch that fails over resumes within it. */
-    long getRecentHistoryMillis() {
+    public long getRecentHistoryMillis() {
         return maxHistoryAgeMillis / 60;
     }
 
     /** Returns how long the history is kept for a reader that makes no progress. */
-    long getPinTimeoutMillis() {
+    public long getPinTimeoutMillis() {
         return maxHistoryAgeMillis / 10;
     }
 

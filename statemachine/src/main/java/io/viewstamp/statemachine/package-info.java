@@ -1,11 +1,8 @@
 /**
- * The replicated service of one group, entered through {@link io.viewstamp.statemachine.GroupService}. It
- * performs no I/O and runs on its replica's event loop.
+ * The interfaces between a replica and the replicated service of its group, entered through
+ * {@link io.viewstamp.statemachine.GroupService}. The module performs no I/O and runs on its replica's event loop.
  *
- * <p>{@link io.viewstamp.statemachine.NamespaceService} implements it. {@code NamespaceState} is the replicated part:
- * {@code KeyStore}, {@code SessionTable}, {@code Elections} and {@code ClientTable}. {@code Primary} holds everything
- * that a view change discards: waiting requests, {@code SessionTimers}, {@code Compactor} and {@code StreamTable}. Only
- * {@code NamespaceSnapshot} is used from other threads.
+ * <p>{@code serving.NamespaceService} implements the service for a namespace.
  */
 @NullMarked
 package io.viewstamp.statemachine;

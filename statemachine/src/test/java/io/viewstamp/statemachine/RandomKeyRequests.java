@@ -12,15 +12,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Seeded gets, puts and compare-and-sets over a few keys, and requests that differ from them in one field. */
-final class RandomKeyRequests {
-    final SplittableRandom random;
+public final class RandomKeyRequests {
+    public final SplittableRandom random;
 
-    RandomKeyRequests(long seed) {
+    public RandomKeyRequests(long seed) {
         random = new SplittableRandom(seed);
     }
 
     /** Returns 0 often, and otherwise a number of any encoded length. */
-    long createNumber() {
+    public long createNumber() {
         return random.nextInt(4) == 0 ? 0 : random.nextLong() >>> random.nextInt(Long.SIZE);
     }
 
@@ -28,7 +28,7 @@ final class RandomKeyRequests {
         return Requests.toBytes("k".repeat(1 + 60 * random.nextInt(4)));
     }
 
-    PutRequest.Builder createPut(long sessionId) {
+    public PutRequest.Builder createPut(long sessionId) {
         byte[] value = new byte[random.nextBoolean() ? 8 * random.nextInt(2) : random.nextInt(1 << random.nextInt(12))];
         random.nextBytes(value);
         return PutRequest.newBuilder()
@@ -37,7 +37,7 @@ final class RandomKeyRequests {
                 .setSessionId(sessionId);
     }
 
-    static Command.Builder createCommand(PutRequest.Builder put, boolean isConditional, long expectedRevision) {
+    public static Command.Builder createCommand(PutRequest.Builder put, boolean isConditional, long expectedRevision) {
         Command.Builder command = Command.newBuilder();
         if (!isConditional) {
             return command.setPut(put);
@@ -48,7 +48,7 @@ final class RandomKeyRequests {
         return command;
     }
 
-    Request createRequest() {
+    public Request createRequest() {
         Request.Builder request = Request.newBuilder()
                 .setId(createNumber())
                 .setGroupId(createNumber())
@@ -70,7 +70,7 @@ final class RandomKeyRequests {
     }
 
     /** Sets, adds or clears one field at any depth. It follows the descriptors, so it also covers future fields. */
-    Message changeField(Message message) {
+    public Message changeField(Message message) {
         List<FieldDescriptor> children = message.getAllFields().keySet().stream()
                 .filter(field -> field.getJavaType() == FieldDescriptor.JavaType.MESSAGE)
                 .toList();

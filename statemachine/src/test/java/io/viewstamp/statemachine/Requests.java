@@ -23,18 +23,18 @@ import io.viewstamp.protocol.WatchRequest;
 import io.viewstamp.protocol.Write;
 
 /** Factories of the requests that tests send. */
-final class Requests {
+public final class Requests {
     private Requests() {}
 
-    static ByteString toBytes(String text) {
+    public static ByteString toBytes(String text) {
         return ByteString.copyFromUtf8(text);
     }
 
-    static Request.Builder write(Command.Builder command) {
+    public static Request.Builder write(Command.Builder command) {
         return writeNumbered(0, 0, 0, command);
     }
 
-    static Request.Builder writeNumbered(
+    public static Request.Builder writeNumbered(
             long clientId, long number, long lowestPendingNumber, Command.Builder command) {
         return Request.newBuilder()
                 .setWrite(Write.newBuilder()
@@ -44,11 +44,11 @@ final class Requests {
                         .setCommand(command));
     }
 
-    static Command.Builder put(String key, String value) {
+    public static Command.Builder put(String key, String value) {
         return putEphemeral(key, value, 0);
     }
 
-    static Command.Builder putEphemeral(String key, String value, long sessionId) {
+    public static Command.Builder putEphemeral(String key, String value, long sessionId) {
         return Command.newBuilder()
                 .setPut(PutRequest.newBuilder()
                         .setKey(toBytes(key))
@@ -56,13 +56,13 @@ final class Requests {
                         .setSessionId(sessionId));
     }
 
-    static Command.Builder delete(String key, String rangeEnd) {
+    public static Command.Builder delete(String key, String rangeEnd) {
         return Command.newBuilder()
                 .setDeleteRange(
                         DeleteRangeRequest.newBuilder().setKey(toBytes(key)).setRangeEnd(toBytes(rangeEnd)));
     }
 
-    static Command.Builder executeAll(Command.Builder... commands) {
+    public static Command.Builder executeAll(Command.Builder... commands) {
         TxnRequest.Builder txn = TxnRequest.newBuilder();
         for (Command.Builder command : commands) {
             txn.addSuccess(
@@ -75,15 +75,15 @@ final class Requests {
         return Command.newBuilder().setTxn(txn);
     }
 
-    static Command.Builder compact(long revision) {
+    public static Command.Builder compact(long revision) {
         return Command.newBuilder().setCompact(CompactRequest.newBuilder().setRevision(revision));
     }
 
-    static Command.Builder registerClient() {
+    public static Command.Builder registerClient() {
         return Command.newBuilder().setRegisterClient(Empty.getDefaultInstance());
     }
 
-    static Command.Builder activate(long startRevision, long grantDelayMillis, long quotaBytes) {
+    public static Command.Builder activate(long startRevision, long grantDelayMillis, long quotaBytes) {
         return Command.newBuilder()
                 .setActivate(ActivateRequest.newBuilder()
                         .setStartRevision(startRevision)
@@ -91,27 +91,27 @@ final class Requests {
                         .setQuotaBytes(quotaBytes));
     }
 
-    static Command.Builder seal() {
+    public static Command.Builder seal() {
         return Command.newBuilder().setSeal(Empty.getDefaultInstance());
     }
 
-    static SessionRef toSessionRef(long sessionId) {
+    public static SessionRef toSessionRef(long sessionId) {
         return SessionRef.newBuilder().setSessionId(sessionId).build();
     }
 
-    static Fence toFence(String election, long token) {
+    public static Fence toFence(String election, long token) {
         return Fence.newBuilder().setElection(election).setToken(token).build();
     }
 
-    static Command.Builder closeSession(long sessionId) {
+    public static Command.Builder closeSession(long sessionId) {
         return Command.newBuilder().setCloseSession(toSessionRef(sessionId));
     }
 
-    static Command.Builder revokeSession(long sessionId) {
+    public static Command.Builder revokeSession(long sessionId) {
         return Command.newBuilder().setRevokeSession(toSessionRef(sessionId));
     }
 
-    static Command.Builder campaign(String election, long sessionId) {
+    public static Command.Builder campaign(String election, long sessionId) {
         return Command.newBuilder()
                 .setCampaign(CampaignRequest.newBuilder()
                         .setElection(election)
@@ -119,7 +119,7 @@ final class Requests {
                         .setValue(toBytes("worker-" + sessionId)));
     }
 
-    static Command.Builder resign(String election, long sessionId, long token) {
+    public static Command.Builder resign(String election, long sessionId, long token) {
         return Command.newBuilder()
                 .setResign(ResignRequest.newBuilder()
                         .setElection(election)
@@ -127,7 +127,7 @@ final class Requests {
                         .setToken(token));
     }
 
-    static Command.Builder joinShardSet(String name, int shardCount, long sessionId) {
+    public static Command.Builder joinShardSet(String name, int shardCount, long sessionId) {
         return Command.newBuilder()
                 .setJoinShardSet(JoinShardSetRequest.newBuilder()
                         .setShardSet(name)
@@ -136,26 +136,26 @@ final class Requests {
                         .setValue(toBytes("worker-" + sessionId)));
     }
 
-    static Command.Builder leaveShardSet(String name, long sessionId) {
+    public static Command.Builder leaveShardSet(String name, long sessionId) {
         return Command.newBuilder()
                 .setLeaveShardSet(
                         LeaveShardSetRequest.newBuilder().setShardSet(name).setSession(toSessionRef(sessionId)));
     }
 
-    static RangeRequest.Builder selectRange(String key, String rangeEnd) {
+    public static RangeRequest.Builder selectRange(String key, String rangeEnd) {
         return RangeRequest.newBuilder().setKey(toBytes(key)).setRangeEnd(toBytes(rangeEnd));
     }
 
-    static Request.Builder read(RangeRequest.Builder range) {
+    public static Request.Builder read(RangeRequest.Builder range) {
         return Request.newBuilder().setRange(range);
     }
 
-    static Request.Builder renewSession(long sessionId) {
+    public static Request.Builder renewSession(long sessionId) {
         return Request.newBuilder()
                 .setRenewSessions(RenewSessionsRequest.newBuilder().addSessions(toSessionRef(sessionId)));
     }
 
-    static Request.Builder watch(String key, String rangeEnd, long startRevision) {
+    public static Request.Builder watch(String key, String rangeEnd, long startRevision) {
         return Request.newBuilder()
                 .setWatch(WatchRequest.newBuilder()
                         .setKey(toBytes(key))
@@ -163,7 +163,7 @@ final class Requests {
                         .setStartRevision(startRevision));
     }
 
-    static Request.Builder watchGrants(long sessionId) {
+    public static Request.Builder watchGrants(long sessionId) {
         return Request.newBuilder()
                 .setWatchGrants(WatchGrantsRequest.newBuilder().setSession(toSessionRef(sessionId)));
     }

@@ -10,14 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A connection with one request or stream, which records its responses. */
-final class TestCaller implements Caller {
-    final List<Response> responses = new ArrayList<>();
+public final class TestCaller implements Caller {
+    public final List<Response> responses = new ArrayList<>();
 
     /** The caller is writable while it has received fewer responses than this. */
-    int responseLimit = Integer.MAX_VALUE;
+    public int responseLimit = Integer.MAX_VALUE;
 
-    boolean isNode = true;
-    Runnable onSend = () -> {};
+    public boolean isNode = true;
+    public Runnable onSend = () -> {};
 
     @Override
     public void send(Response response) {
@@ -43,16 +43,16 @@ final class TestCaller implements Caller {
         return isNode;
     }
 
-    Response getOnlyResponse() {
+    public Response getOnlyResponse() {
         assertThat(responses).hasSize(1);
         return responses.getFirst();
     }
 
-    FailureCode getFailureCode() {
+    public FailureCode getFailureCode() {
         return responses.getLast().getFailure().getCode();
     }
 
-    List<Event> getEvents() {
+    public List<Event> getEvents() {
         return responses.stream()
                 .flatMap(response -> response.getWatch().getEventsList().stream())
                 .toList();

@@ -35,41 +35,41 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The members of one shard set. They follow their grant streams, and fail if a shard is granted to two of them. */
-final class TestFleet {
-    static final long TTL_MILLIS = 10_000;
+public final class TestFleet {
+    public static final long TTL_MILLIS = 10_000;
 
     /** Longer than the pause that ends a batch of joins. */
-    static final long BATCH_MILLIS = 3100;
+    public static final long BATCH_MILLIS = 3100;
 
-    final TestGroup group;
-    final String name;
+    public final TestGroup group;
+    public final String name;
 
     /** Those that renew their sessions. */
-    final Set<Member> members = new LinkedHashSet<>();
+    public final Set<Member> members = new LinkedHashSet<>();
 
-    int shardCount;
-    int grantCount;
+    public int shardCount;
+    public int grantCount;
 
     private final Map<Integer, Member> owners = new TreeMap<>();
     private final ArrayDeque<Runnable> reactions = new ArrayDeque<>();
 
-    final class Member {
-        final JoinShardSetRequest request;
-        final String workerName;
-        final long sessionId = group.openSession(TTL_MILLIS);
-        final TreeMap<Integer, Grant> grants = new TreeMap<>();
-        ShardMembershipInfo membership = ShardMembershipInfo.getDefaultInstance();
-        long replacedMemberId;
-        boolean ignoresReleaseRequests;
-        IntPredicate failsToAcquire = _ -> false;
-        final List<Long> grantTimesMillis = new ArrayList<>();
+    public final class Member {
+        public final JoinShardSetRequest request;
+        public final String workerName;
+        public final long sessionId = group.openSession(TTL_MILLIS);
+        public final TreeMap<Integer, Grant> grants = new TreeMap<>();
+        public ShardMembershipInfo membership = ShardMembershipInfo.getDefaultInstance();
+        public long replacedMemberId;
+        public boolean ignoresReleaseRequests;
+        public IntPredicate failsToAcquire = _ -> false;
+        public final List<Long> grantTimesMillis = new ArrayList<>();
 
         private Member(JoinShardSetRequest.Builder options) {
             request = options.setSession(toSessionRef(sessionId)).build();
             workerName = request.getValue().toStringUtf8();
         }
 
-        void openGrantStream() {
+        public void openGrantStream() {
             TestCaller caller = new TestCaller();
             caller.onSend = () -> {
                 GrantsUpdate update = caller.responses.removeLast().getWatchGrants();
@@ -106,12 +106,12 @@ final class TestFleet {
             }
         }
 
-        void resumeReleases() {
+        public void resumeReleases() {
             ignoresReleaseRequests = false;
             getShards().forEach(this::releaseIfRequested);
         }
 
-        void resignShard(int shard, ShardResignReason reason) {
+        public void resignShard(int shard, ShardResignReason reason) {
             Grant grant = grants.remove(shard);
             if (grant != null) {
                 owners.remove(shard);
@@ -121,20 +121,20 @@ final class TestFleet {
             }
         }
 
-        List<Integer> getShards() {
+        public List<Integer> getShards() {
             return List.copyOf(grants.keySet());
         }
 
-        Response sendJoin() {
+        public Response sendJoin() {
             return group.call(write(Command.newBuilder().setJoinShardSet(request)));
         }
 
-        void startLeaving() {
+        public void startLeaving() {
             group.execute(Command.newBuilder()
                     .setStartLeavingShardSet(leaveShardSet(name, sessionId).getLeaveShardSet()));
         }
 
-        void clearStuckState() {
+        public void clearStuckState() {
             group.execute(Command.newBuilder()
                     .setClearStuckMember(ClearStuckMemberRequest.newBuilder()
                             .setShardSet(name)
@@ -142,18 +142,18 @@ final class TestFleet {
         }
 
         /** Stops work and renewals, without telling the namespace. */
-        void crash() {
+        public void crash() {
             members.remove(this);
             grants.keySet().forEach(owners::remove);
             grants.clear();
         }
 
-        void close() {
+        public void close() {
             crash();
             group.execute(closeSession(sessionId));
         }
 
-        ShardSetInfo.Member getMemberInfo() {
+        public ShardSetInfo.Member getMemberInfo() {
             return getInfo().getMembersList().stream()
                     .filter(member -> member.getSessionId() == sessionId)
                     .findFirst()
@@ -161,29 +161,29 @@ final class TestFleet {
         }
     }
 
-    TestFleet(int shardCount) {
+    public TestFleet(int shardCount) {
         this(TestGroup.createActive(), "loads", shardCount);
     }
 
-    TestFleet(TestGroup group, String name, int shardCount) {
+    public TestFleet(TestGroup group, String name, int shardCount) {
         this.group = group;
         this.name = name;
         this.shardCount = shardCount;
     }
 
     /** Returns the join of a client that knows only feature level 1. */
-    JoinShardSetRequest.Builder createPlainJoin(String workerName) {
+    public JoinShardSetRequest.Builder createPlainJoin(String workerName) {
         return JoinShardSetRequest.newBuilder()
                 .setShardSet(name)
                 .setShardCount(shardCount)
                 .setValue(toBytes(workerName));
     }
 
-    JoinShardSetRequest.Builder createJoin(String instanceId) {
+    public JoinShardSetRequest.Builder createJoin(String instanceId) {
         return createPlainJoin(instanceId).setInstanceId(instanceId).setAcceptsResize(true);
     }
 
-    Member join(JoinShardSetRequest.Builder options) {
+    public Member join(JoinShardSetRequest.Builder options) {
         Member member = new Member(options);
         members.add(member);
         member.openGrantStream();
@@ -195,12 +195,12 @@ final class TestFleet {
         return member;
     }
 
-    Failure getJoinFailure(JoinShardSetRequest.Builder options) {
+    public Failure getJoinFailure(JoinShardSetRequest.Builder options) {
         return new Member(options).sendJoin().getFailure();
     }
 
     /** Starts the workers w0, w1 and so on, and waits for their shards. */
-    List<Member> start(int count, Function<String, JoinShardSetRequest.Builder> options) {
+    public List<Member> start(int count, Function<String, JoinShardSetRequest.Builder> options) {
         List<Member> started = IntStream.range(0, count)
                 .mapToObj(index -> join(options.apply("w" + index)))
                 .toList();
@@ -208,23 +208,23 @@ final class TestFleet {
         return started;
     }
 
-    List<Member> start(int count) {
+    public List<Member> start(int count) {
         return start(count, this::createJoin);
     }
 
-    Failure tryManage(UnaryOperator<ManageShardSetRequest.Builder> action) {
+    public Failure tryManage(UnaryOperator<ManageShardSetRequest.Builder> action) {
         return group.call(write(Command.newBuilder()
                         .setManageShardSet(
                                 action.apply(ManageShardSetRequest.newBuilder().setShardSet(name)))))
                 .getFailure();
     }
 
-    void manage(UnaryOperator<ManageShardSetRequest.Builder> action) {
+    public void manage(UnaryOperator<ManageShardSetRequest.Builder> action) {
         assertThat(tryManage(action)).isEqualTo(Failure.getDefaultInstance());
         runReactions();
     }
 
-    static UnaryOperator<ManageShardSetRequest.Builder> createMove(int shard, String worker, boolean pin) {
+    public static UnaryOperator<ManageShardSetRequest.Builder> createMove(int shard, String worker, boolean pin) {
         return request -> request.setMove(ManageShardSetRequest.Move.newBuilder()
                 .setShard(shard)
                 .setWorker(worker)
@@ -232,14 +232,14 @@ final class TestFleet {
     }
 
     /** Lets the members react to their grants, while no time passes. */
-    void runReactions() {
+    public void runReactions() {
         for (int count = 0; !reactions.isEmpty(); count++) {
             assertThat(count < 1_000_000).as("the handoffs end").isTrue();
             reactions.remove().run();
         }
     }
 
-    void runFor(long durationMillis) {
+    public void runFor(long durationMillis) {
         for (long remainingMillis = durationMillis; remainingMillis > 0; remainingMillis -= TTL_MILLIS / 2) {
             members.forEach(
                     member -> assertThat(group.tryRenew(member.sessionId)).isTrue());
@@ -252,37 +252,37 @@ final class TestFleet {
     }
 
     /** Continues on a replica that was restored from a snapshot. */
-    void failOverToRestoredReplica() throws IOException {
+    public void failOverToRestoredReplica() throws IOException {
         group.restoreBackup();
         failOver();
     }
 
-    void failOver() {
+    public void failOver() {
         group.changeView(true, 0);
         members.forEach(Member::openGrantStream);
     }
 
     /** Returns the owner's name by shard, as the members see it. */
-    Map<Integer, String> getOwners() {
+    public Map<Integer, String> getOwners() {
         Map<Integer, String> names = new TreeMap<>();
         owners.forEach((shard, member) -> names.put(shard, member.workerName));
         return names;
     }
 
-    List<Integer> getLoads() {
+    public List<Integer> getLoads() {
         return members.stream().map(member -> member.grants.size()).toList();
     }
 
-    ShardSetInfo getInfo() {
+    public ShardSetInfo getInfo() {
         return group.getShardSet(name);
     }
 
-    ShardSetSummary getTotals() {
+    public ShardSetSummary getTotals() {
         return group.primary.getInfo().getShardTotals();
     }
 
     /** Returns the number of grants that {@code action} and the handoffs after it cause. */
-    int countGrants(Runnable action) {
+    public int countGrants(Runnable action) {
         int initialCount = grantCount;
         action.run();
         runFor(BATCH_MILLIS);

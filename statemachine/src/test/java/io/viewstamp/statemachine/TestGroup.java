@@ -18,6 +18,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.statemachine.serving.NamespaceService;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,30 +28,30 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Two replicas on one log, with a manual clock. The test decides when entries commit and confirmations arrive. */
-final class TestGroup implements ServiceContext {
-    static final long REQUEST_ID = 7;
-    static final long TICK_MILLIS = 20;
+public final class TestGroup implements ServiceContext {
+    public static final long REQUEST_ID = 7;
+    public static final long TICK_MILLIS = 20;
 
     private final NamespaceOptions options;
     private final ArrayDeque<byte[]> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
-    NamespaceService primary;
-    NamespaceService backup;
-    long commitNumber;
-    long confirmationCount;
-    long nowMillis = -123_456;
-    boolean isLogFull;
-    boolean mayRenewalsBeWaiting;
-    HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
-    long groupId;
-    int supportedFeatureLevel = FeatureLevel.CURRENT;
-    boolean isCallerNode = true;
-    long lastWriteCostBytes;
-    long freeBytes = Long.MAX_VALUE;
-    long reserveBytes;
+    public NamespaceService primary;
+    public NamespaceService backup;
+    public long commitNumber;
+    public long confirmationCount;
+    public long nowMillis = -123_456;
+    public boolean isLogFull;
+    public boolean mayRenewalsBeWaiting;
+    public HistoryLimits historyLimits = HistoryLimits.UNLIMITED;
+    public long groupId;
+    public int supportedFeatureLevel = FeatureLevel.CURRENT;
+    public boolean isCallerNode = true;
+    public long lastWriteCostBytes;
+    public long freeBytes = Long.MAX_VALUE;
+    public long reserveBytes;
 
-    TestGroup(NamespaceOptions options) {
+    public TestGroup(NamespaceOptions options) {
         this.options = options;
         primary = NamespaceService.create(this, options);
         // The backup's own options must have no influence on its state.
@@ -58,18 +59,18 @@ final class TestGroup implements ServiceContext {
         primary.startServing();
     }
 
-    static TestGroup createActiveAtInitialLevel() {
+    public static TestGroup createActiveAtInitialLevel() {
         TestGroup group = new TestGroup(NamespaceOptions.DEFAULT);
         group.supportedFeatureLevel = FeatureLevel.INITIAL;
         group.execute(activate(1, 0, 0));
         return group;
     }
 
-    static TestGroup createActive() {
+    public static TestGroup createActive() {
         return createActive(NamespaceOptions.DEFAULT, 0);
     }
 
-    static TestGroup createActive(NamespaceOptions options, long quotaBytes) {
+    public static TestGroup createActive(NamespaceOptions options, long quotaBytes) {
         TestGroup group = new TestGroup(options);
         group.execute(activate(1, 0, quotaBytes));
         return group;
@@ -105,7 +106,7 @@ final class TestGroup implements ServiceContext {
         deferredActions.add(action);
     }
 
-    void runDeferredActions() {
+    public void runDeferredActions() {
         while (!deferredActions.isEmpty()) {
             deferredActions.remove().run();
         }
@@ -147,17 +148,17 @@ final class TestGroup implements ServiceContext {
         return mayRenewalsBeWaiting;
     }
 
-    int getUncommittedCount() {
+    public int getUncommittedCount() {
         return uncommitted.size();
     }
 
-    void commitEntries() {
+    public void commitEntries() {
         applyEntries();
         runDeferredActions();
     }
 
     /** Commits without ending the iteration of the event loop. */
-    void applyEntries() {
+    public void applyEntries() {
         while (!uncommitted.isEmpty()) {
             byte[] command = uncommitted.remove();
             primary.apply(++commitNumber, command);
@@ -165,93 +166,93 @@ final class TestGroup implements ServiceContext {
         }
     }
 
-    void runConfirmations() {
+    public void runConfirmations() {
         while (!confirmations.isEmpty()) {
             confirmations.remove().run();
         }
     }
 
-    void runUntilIdle() {
+    public void runUntilIdle() {
         runConfirmations();
         commitEntries();
     }
 
     /** Hands a request to the primary; neither commits nor confirms. */
-    TestCaller send(Request.Builder request) {
+    public TestCaller send(Request.Builder request) {
         TestCaller caller = new TestCaller();
         caller.isNode = isCallerNode;
         return send(request, caller);
     }
 
-    TestCaller send(Request.Builder request, TestCaller caller) {
+    public TestCaller send(Request.Builder request, TestCaller caller) {
         primary.handle(request.setId(REQUEST_ID).build(), caller);
         return caller;
     }
 
-    TestCaller openStream(Request.Builder request) {
+    public TestCaller openStream(Request.Builder request) {
         TestCaller caller = send(request);
         runUntilIdle();
         return caller;
     }
 
-    Response call(Request.Builder request) {
+    public Response call(Request.Builder request) {
         Response response = openStream(request).getOnlyResponse();
         assertThat(response.getId()).isEqualTo(REQUEST_ID);
         return response;
     }
 
-    FailureCode getFailureCode(Request.Builder request) {
+    public FailureCode getFailureCode(Request.Builder request) {
         return call(request).getFailure().getCode();
     }
 
-    FailureCode getFailureCode(Command.Builder command) {
+    public FailureCode getFailureCode(Command.Builder command) {
         return getFailureCode(write(command));
     }
 
-    CommandResult execute(Command.Builder command) {
+    public CommandResult execute(Command.Builder command) {
         Response response = call(write(command));
         assertThat(response.hasWrite()).as("%s", response).isTrue();
         return response.getWrite();
     }
 
-    long openSession(long ttlMillis) {
+    public long openSession(long ttlMillis) {
         return execute(Command.newBuilder()
                         .setOpenSession(OpenSessionRequest.newBuilder().setTtlMillis(ttlMillis)))
                 .getSession()
                 .getSessionId();
     }
 
-    boolean tryRenew(long sessionId) {
+    public boolean tryRenew(long sessionId) {
         return call(renewSession(sessionId)).getRenewSessions().getTtlMillis(0) > 0;
     }
 
-    boolean hasSession(long sessionId) {
+    public boolean hasSession(long sessionId) {
         return call(Request.newBuilder()
                         .setGetSession(GetSessionRequest.newBuilder().setSessionId(sessionId)))
                 .hasGetSession();
     }
 
-    LeaderInfo getLeader(String election) {
+    public LeaderInfo getLeader(String election) {
         return call(Request.newBuilder()
                         .setGetLeader(GetLeaderRequest.newBuilder().setElection(election)))
                 .getLeader();
     }
 
-    ShardSetInfo getShardSet(String name) {
+    public ShardSetInfo getShardSet(String name) {
         return call(Request.newBuilder()
                         .setGetShardSet(GetShardSetRequest.newBuilder().setShardSet(name)))
                 .getGetShardSet();
     }
 
-    long getRevision() {
+    public long getRevision() {
         return primary.getInfo().getRevision();
     }
 
-    void advanceTime(long durationMillis) {
+    public void advanceTime(long durationMillis) {
         runTicks(durationMillis, this::runUntilIdle);
     }
 
-    void runTicks(long durationMillis, Runnable afterTick) {
+    public void runTicks(long durationMillis, Runnable afterTick) {
         for (long remainingMillis = durationMillis; remainingMillis > 0; remainingMillis -= TICK_MILLIS) {
             nowMillis += Math.min(remainingMillis, TICK_MILLIS);
             primary.tick();
@@ -260,7 +261,7 @@ final class TestGroup implements ServiceContext {
     }
 
     /** Makes the backup the primary after {@code outageMillis}; uncommitted entries commit or are lost. */
-    void changeView(boolean keepUncommitted, long outageMillis) {
+    public void changeView(boolean keepUncommitted, long outageMillis) {
         primary.stopServing();
         primary.stopReads();
         confirmations.clear();
@@ -272,7 +273,7 @@ final class TestGroup implements ServiceContext {
         swapPrimary();
     }
 
-    void swapPrimary() {
+    public void swapPrimary() {
         primary.stopServing();
         NamespaceService formerPrimary = primary;
         primary = backup;
@@ -281,14 +282,14 @@ final class TestGroup implements ServiceContext {
     }
 
     /** Checks that the replicas are equal, and replaces the backup with one restored from the primary's snapshot. */
-    void restoreBackup() throws IOException {
+    public void restoreBackup() throws IOException {
         byte[] snapshot = serializeSnapshot(primary.takeSnapshot());
         assertThat(serializeSnapshot(backup.takeSnapshot())).isEqualTo(snapshot);
         backup = NamespaceService.restore(this, new ByteArrayInputStream(snapshot), options);
         assertThat(backup.getInfo()).isEqualTo(primary.getInfo());
     }
 
-    static byte[] serializeSnapshot(Snapshot snapshot) {
+    public static byte[] serializeSnapshot(Snapshot snapshot) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
             snapshot.writeTo(output);

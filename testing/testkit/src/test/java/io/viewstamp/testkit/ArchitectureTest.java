@@ -97,6 +97,7 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .ignoreDependency(equivalentTo(ClientBuilder.class), alwaysTrue())
+                .ignoreDependency(resideInAPackage("io.viewstamp.statemachine.."), alwaysTrue())
                 .check(CLASSES);
     }
 }

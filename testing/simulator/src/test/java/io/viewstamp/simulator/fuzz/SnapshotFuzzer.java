@@ -1,6 +1,6 @@
 package io.viewstamp.simulator.fuzz;
 
-import io.viewstamp.statemachine.NamespaceService;
+import io.viewstamp.statemachine.serving.NamespaceService;
 import java.io.IOException;
 import java.util.Arrays;
 

@@ -1,0 +1,247 @@
+package io.viewstamp.statemachine.admission;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Compare;
+import io.viewstamp.protocol.DeleteRangeRequest;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.PutRequest;
+import io.viewstamp.protocol.RangeRequest;
+import io.viewstamp.protocol.TxnOperation;
+import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.keys.KeyRange;
+import io.viewstamp.statemachine.keys.KeyStore;
+import io.viewstamp.statemachine.keys.RecordSizes;
+import io.viewstamp.statemachine.keys.Records;
+import io.viewstamp.statemachine.keys.ResponseLimit;
+import io.viewstamp.statemachine.namespace.HeapSizes;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates, before a write is logged, what its execution takes on every member. A short request can copy values, cache
+ * a result or scan a range, none of which its own size shows. No execution depends on these figures.
+ */
+public final class WriteCost {
+    /** Of a log entry and its result in the client table. */
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    /** A range with more records is assumed to hold the largest of its lock queue, or else of the namespace. */
+    private static final int MAX_MEASURED_RECORD_COUNT = 256;
+
+    /** The shard count and the size of a member's value that a join or a resize may give the set {@code name}. */
+    record ShardSetSize(String name, int shardCount, int valueBytes) {
+        ShardSetSize mergeMaximums(ShardSetSize other) {
+            return new ShardSetSize(
+                    name, Math.max(shardCount, other.shardCount), Math.max(valueBytes, other.valueBytes));
+        }
+    }
+
+    /** The heap beyond that of the log entry: new records, the history, and the cached result. */
+    private long effectBytes;
+
+    private long resultBytes;
+    private long entryBytes;
+
+    /** The length of the records that the write may store, other than those of {@link #largeValues}. */
+    private long smallPutBytes;
+
+    /** In the unit of {@code WorkBudget}. */
+    private long recordCount;
+
+    /** By key, the length of each record above {@link WriteBacklog#MAX_UNTRACKED_VALUE_BYTES} that the write may store. */
+    private Map<ByteString, Integer> largeValues = Map.of();
+
+    private @Nullable ShardSetSize shardSetSize;
+
+    private final NamespaceState state;
+    private final WriteBacklog backlog;
+
+    private WriteCost(NamespaceState state, WriteBacklog backlog) {
+        this.state = state;
+        this.backlog = backlog;
+    }
+
+    public static WriteCost estimateKeyWrite(KeyWrite write, NamespaceState state, WriteBacklog backlog) {
+        WriteCost cost = new WriteCost(state, backlog);
+        cost.entryBytes = write.entry().length;
+        cost.addPut(write.key(), write.value().size(), false, write.isConditional());
+        return cost;
+    }
+
+    /** @param growthBytes the state that the command adds, if it is not an operation on keys */
+    static WriteCost estimateWrite(Write write, long growthBytes, NamespaceState state, WriteBacklog backlog) {
+        WriteCost cost = new WriteCost(state, backlog);
+        cost.entryBytes = write.getSerializedSize();
+        Command command = write.getCommand();
+        switch (command.getBodyCase()) {
+            case PUT -> cost.addPut(command.getPut());
+            case DELETE_RANGE -> cost.addDeletion(command.getDeleteRange());
+            case TXN -> cost.addTransaction(command.getTxn());
+            case REGISTER_CLIENT -> cost.effectBytes = HeapSizes.CLIENT_BYTES;
+            default -> cost.effectBytes = growthBytes;
+        }
+        if (command.hasJoinShardSet()) {
+            JoinShardSetRequest join = command.getJoinShardSet();
+            cost.shardSetSize = new ShardSetSize(
+                    join.getShardSet(), join.getShardCount(), join.getValue().size());
+        } else if (command.getManageShardSet().hasResize() && growthBytes > 0) {
+            ManageShardSetRequest request = command.getManageShardSet();
+            cost.shardSetSize = new ShardSetSize(request.getShardSet(), request.getResize(), 0);
+        }
+        return cost;
+    }
+
+    public long getBytes() {
+        long maxResultBytes = (long) state.settings.getMaxResponseBytes() + ResponseLimit.RESERVE_BYTES;
+        return ENTRY_OVERHEAD_BYTES + Math.max(entryBytes, effectBytes) + Math.min(resultBytes, maxResultBytes);
+    }
+
+    long getResultBytes() {
+        return resultBytes;
+    }
+
+    long getSmallPutBytes() {
+        return smallPutBytes;
+    }
+
+    @Nullable
+    ShardSetSize getShardSetSize() {
+        return shardSetSize;
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    Map<ByteString, Integer> getLargeValues() {
+        return largeValues;
+    }
+
+    /** Only one branch runs, so each figure is that of the branch in which it is higher. */
+    private void addTransaction(TxnRequest txn) {
+        for (Compare compare : txn.getComparesList()) {
+            if (!compare.getRangeEnd().isEmpty()) {
+                recordCount += state.keys.tree.countRecords(KeyRange.of(compare.getKey(), compare.getRangeEnd()));
+            }
+        }
+        WriteCost success = estimateBranch(txn.getSuccessList());
+        WriteCost failure = estimateBranch(txn.getFailureList());
+        effectBytes += Math.max(success.effectBytes, failure.effectBytes);
+        resultBytes += Math.max(success.resultBytes, failure.resultBytes);
+        recordCount += Math.max(success.recordCount, failure.recordCount);
+        smallPutBytes += Math.max(success.smallPutBytes, failure.smallPutBytes);
+        success.largeValues.forEach(this::addLargeValue);
+        failure.largeValues.forEach(this::addLargeValue);
+        // The primary keeps the parsed request until it is applied.
+        effectBytes += (long) HeapSizes.PARSED_OPERATION_BYTES
+                * (txn.getComparesCount() + txn.getSuccessCount() + txn.getFailureCount());
+    }
+
+    private WriteCost estimateBranch(List<TxnOperation> operations) {
+        WriteCost cost = new WriteCost(state, backlog);
+        for (TxnOperation operation : operations) {
+            switch (operation.getBodyCase()) {
+                case PUT -> cost.addPut(operation.getPut());
+                case DELETE_RANGE -> cost.addDeletion(operation.getDeleteRange());
+                case RANGE -> cost.addRead(operation.getRange());
+                case TXN -> cost.addTransaction(operation.getTxn());
+                case BODY_NOT_SET -> {}
+            }
+        }
+        return cost;
+    }
+
+    private void addPut(PutRequest put) {
+        addPut(put.getKey().toByteArray(), put.getValue().size(), put.getKeepValue(), put.getReturnPrevious());
+    }
+
+    private void addPut(byte[] key, int valueBytes, boolean keepsValue, boolean returnsPrevious) {
+        int previousLength = estimateRecordLength(key);
+        int storedLength = Records.HEADER_BYTES + key.length + valueBytes;
+        int length = Math.clamp(
+                previousLength,
+                storedLength,
+                keepsValue ? Integer.MAX_VALUE : storedLength + KeyStore.MAX_COPIED_SHRINKAGE_BYTES);
+        // A kept value is copied into the new record and into the history, while a snapshot may retain the original.
+        effectBytes += (keepsValue ? 2L : 1L) * HeapSizes.estimateRecord(length, false);
+        resultBytes += returnsPrevious ? previousLength : 0;
+        if (storedLength > WriteBacklog.MAX_UNTRACKED_VALUE_BYTES) {
+            addLargeValue(UnsafeByteOperations.unsafeWrap(key), storedLength);
+        } else {
+            smallPutBytes += storedLength;
+        }
+    }
+
+    private void addLargeValue(ByteString key, int valueBytes) {
+        if (largeValues.isEmpty()) {
+            largeValues = new HashMap<>();
+        }
+        largeValues.merge(key, valueBytes, Math::max);
+    }
+
+    /** An earlier write that is not applied yet may enlarge the record. */
+    private int estimateRecordLength(byte[] key) {
+        byte[] record = state.keys.tree.get(key);
+        return Math.max(record == null ? 0 : record.length, backlog.getLargestValueBytes(key));
+    }
+
+    private void addDeletion(DeleteRangeRequest deletion) {
+        KeyRange range = KeyRange.of(deletion.getKey(), deletion.getRangeEnd());
+        int count = state.keys.tree.countRecords(range);
+        recordCount += count;
+        resultBytes += deletion.getReturnPrevious() ? computeMaxPageBytes(range, count, 0, true, state.keys.sizes) : 0;
+    }
+
+    private void addRead(RangeRequest read) {
+        KeyRange range = KeyRange.of(read.getKey(), read.getRangeEnd());
+        int count = state.keys.tree.countRecords(range);
+        long returnedCount = read.getLimit() > 0 ? Math.min(count, read.getLimit()) : count;
+        boolean isFiltered = (read.getMinModRevision()
+                        | read.getMaxModRevision()
+                        | read.getMinCreateRevision()
+                        | read.getMaxCreateRevision())
+                != 0;
+        // No history reaches Long.MAX_VALUE, so that read fails at once.
+        if (read.getRevision() != 0 && read.getRevision() != Long.MAX_VALUE) {
+            recordCount += state.keys.history.getChangeCount();
+            resultBytes += state.keys.history.getBytesFrom(state.keys.history.findRevision(read.getRevision()));
+        }
+        if (!read.getCountOnly()) {
+            recordCount += isFiltered || read.getSortTarget() != RangeRequest.SortTarget.KEY ? count : returnedCount;
+            RecordSizes queueSizes = count > MAX_MEASURED_RECORD_COUNT ? state.keys.queues.findSizes(read) : null;
+            resultBytes += computeMaxPageBytes(
+                    range,
+                    count,
+                    read.getLimit(),
+                    !read.getKeysOnly(),
+                    queueSizes == null ? state.keys.sizes : queueSizes);
+        }
+    }
+
+    /** Returns an upper bound for {@code limit} records, or all for 0, of a range that has {@code count} at present. */
+    private long computeMaxPageBytes(KeyRange range, int count, long limit, boolean withValues, RecordSizes sizes) {
+        if (range.isSingleKey) {
+            return withValues ? estimateRecordLength(range.start) : Records.HEADER_BYTES + range.start.length;
+        }
+        long maxCount = limit > 0 ? Math.min(limit, Integer.MAX_VALUE) : Integer.MAX_VALUE;
+        long unappliedBytes = backlog.getMaxPutBytes(range, maxCount);
+        if (count > MAX_MEASURED_RECORD_COUNT) {
+            return unappliedBytes + sizes.getMaxBytes(Math.min(count, maxCount));
+        }
+        IntSummaryStatistics lengths = new IntSummaryStatistics();
+        state.keys.tree.scan(range, false, record -> {
+            lengths.accept(ResponseLimit.getResponseBytes(record, withValues));
+            return true;
+        });
+        return unappliedBytes + Math.min(lengths.getSum(), maxCount * Math.max(0, lengths.getMax()));
+    }
+}

@@ -1,0 +1,402 @@
+package io.viewstamp.statemachine.elections;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Fence;
+import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ListElectionsResponse;
+import io.viewstamp.protocol.ResignRequest;
+import io.viewstamp.protocol.ShardReleaseReason;
+import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.format.CandidateState;
+import io.viewstamp.statemachine.format.ElectionState;
+import io.viewstamp.statemachine.format.HoldState;
+import io.viewstamp.statemachine.format.SnapshotHeader;
+import io.viewstamp.statemachine.namespace.Effects;
+import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.sessions.SessionTable;
+import io.viewstamp.statemachine.shards.ShardSet;
+import io.viewstamp.statemachine.work.ReplayCost;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The elections and holds of a namespace; {@code ShardSets} decides the grants of those that are shards. A command
+ * first ends grants and candidacies, and all new grants follow. An election is thus granted at most once per revision,
+ * and never to a session that the same command ends.
+ */
+public final class Elections {
+    private static final int PAGE_ELECTION_COUNT = 200;
+
+    public final ElectionBudget budget = new ElectionBudget();
+    public final ReplayCost replayCost;
+
+    private final Effects effects;
+
+    /** Elections with a leader, candidate or hold, and all shards. One map, so that no name can be both. */
+    private final Map<String, Election> electionsByName = new HashMap<>();
+
+    private final TreeMap<String, Election> plainElections = new TreeMap<>();
+    private final TreeMap<Long, Hold> holds = new TreeMap<>();
+    private final Set<Election> dirtyElections = new LinkedHashSet<>();
+    private boolean areGrantsSuspended;
+
+    public Elections(Effects effects, ReplayCost replayCost) {
+        this.replayCost = replayCost;
+        this.effects = effects;
+    }
+
+    public long getStoredBytes() {
+        return budget.getStoredBytes();
+    }
+
+    /** Includes the shards. */
+    public int getElectionCount() {
+        return electionsByName.size();
+    }
+
+    /** Returns the hold with the lowest id that is at least {@code minId}. */
+    public @Nullable Hold findHoldFrom(long minId) {
+        Map.Entry<Long, Hold> entry = holds.ceilingEntry(minId);
+        return entry == null ? null : entry.getValue();
+    }
+
+    public Collection<Hold> getHolds() {
+        return holds.values();
+    }
+
+    public boolean areGrantsSuspended() {
+        return areGrantsSuspended;
+    }
+
+    public LeaderInfo getLeaderInfo(String name, long revision) {
+        Election election = electionsByName.get(name);
+        return election == null
+                ? LeaderInfo.newBuilder().setRevision(revision).build()
+                : election.toLeaderInfo(revision);
+    }
+
+    public ListElectionsResponse.Builder listElections(String afterName, long revision) {
+        ListElectionsResponse.Builder page = ListElectionsResponse.newBuilder();
+        for (Election election : plainElections.tailMap(afterName, false).values()) {
+            if (page.getElectionsCount() == PAGE_ELECTION_COUNT) {
+                return page.setMore(true);
+            }
+            page.addElections(election.toSummary(revision));
+        }
+        return page;
+    }
+
+    public boolean isCurrent(Fence fence) {
+        Election election = electionsByName.get(fence.getElection());
+        return election != null && election.leader != null && election.token == fence.getToken();
+    }
+
+    public void checkFence(Fence fence) {
+        if (!isCurrent(fence)) {
+            throw new RequestException(
+                    FailureCode.FENCED,
+                    "token=" + fence.getToken() + " is not the current grant of election=" + fence.getElection());
+        }
+    }
+
+    /** Returns how long a current leader may consider itself one after its last possible renewal. */
+    public long getLongestGrantTtlMillis() {
+        long longestMillis = 0;
+        for (Election election : electionsByName.values()) {
+            longestMillis = Math.max(longestMillis, election.leader == null ? 0 : election.leader.ttlMillis);
+        }
+        return longestMillis;
+    }
+
+    public void campaign(String name, Session session, ByteString value) {
+        checkCandidateTtl(session);
+        Election election = electionsByName.get(name);
+        if (election != null && election.shardSet != null) {
+            if (!election.shardSet.isReplaceable()) {
+                throw new RequestException(
+                        FailureCode.INVALID_ARGUMENT,
+                        "election=" + name + " is a shard of shard_set=" + election.shardSet.name);
+            }
+            election.shardSet.drop();
+            election = null;
+        }
+        if (session.elections.containsKey(name)) {
+            return;
+        }
+        budget.checkCapacity(ElectionBudget.getEntryBytes(name, value));
+        if (election == null) {
+            election = addPlainElection(name);
+        }
+        addCandidate(election, session, value);
+        dirtyElections.add(election);
+    }
+
+    public void resign(ResignRequest request, Session session) {
+        Election election = session.elections.get(request.getElection());
+        long token = request.getToken();
+        if (election == null || (token != 0 && !(election.isLedBy(session) && election.token == token))) {
+            return;
+        }
+        if (election.shardSet == null) {
+            withdraw(election, session);
+        } else {
+            election.shardSet.endGrant(election, request.getReason());
+            election.shardSet.markDirty();
+        }
+    }
+
+    public void proclaim(Fence fence, ByteString value) {
+        checkFence(fence);
+        Election election = requireNonNull(electionsByName.get(fence.getElection()));
+        budget.checkCapacity(election.computeAddedBytes(value));
+        setLeaderValue(election, value);
+    }
+
+    /** Ends the grants and candidacies of a session that has left its shard sets. */
+    public void removeSession(Session session) {
+        new ArrayList<>(session.elections.values()).forEach(election -> withdraw(election, session));
+    }
+
+    /** Keeps the elections that {@code sessions} lead from being granted again for the longest of their TTLs. */
+    public void holdGrants(List<Session> sessions, long holdId) {
+        Hold hold = new Hold(
+                holdId,
+                sessions.stream().mapToLong(session -> session.ttlMillis).max().orElse(0),
+                false);
+        for (Session session : sessions) {
+            for (Election election : session.elections.values()) {
+                if (election.isLedBy(session)) {
+                    addToHold(election, hold);
+                }
+            }
+        }
+        if (!hold.elections.isEmpty()) {
+            addHold(hold);
+        }
+    }
+
+    public void addHold(Hold hold) {
+        holds.put(hold.id, hold);
+        areGrantsSuspended |= hold.coversAllElections;
+        effects.addedHold = hold;
+    }
+
+    /** Returns true if the hold had suspended all grants. */
+    public boolean endHold(long holdId) {
+        Hold hold = holds.remove(holdId);
+        if (hold == null) {
+            return false;
+        }
+        if (hold.coversAllElections) {
+            areGrantsSuspended = false;
+            dirtyElections.addAll(plainElections.values());
+        }
+        for (Election election : hold.elections) {
+            election.hold = null;
+            if (election.shardSet == null) {
+                dirtyElections.add(election);
+            } else {
+                election.shardSet.onHoldEnded(election);
+                election.shardSet.markDirty();
+            }
+        }
+        return hold.coversAllElections;
+    }
+
+    /** Makes every grant outside shard sets that the preceding changes allow, and drops unused elections. */
+    public void updateGrants(long token) {
+        if (!dirtyElections.isEmpty()) {
+            dirtyElections.forEach(election -> updateElection(election, token));
+            dirtyElections.clear();
+        }
+    }
+
+    private void updateElection(Election election, long token) {
+        if (!election.isFree()) {
+            return;
+        }
+        if (election.candidates.isEmpty()) {
+            electionsByName.remove(election.name);
+            plainElections.remove(election.name);
+        } else if (!areGrantsSuspended) {
+            grantToFirstCandidate(election, token);
+        }
+    }
+
+    private void grantToFirstCandidate(Election election, long token) {
+        Session first = election.candidates.sequencedKeySet().getFirst();
+        ByteString value = election.removeCandidate(first);
+        budget.addBytes(-value.size());
+        grant(election, first, value, token);
+    }
+
+    public void grant(Election election, Session session, ByteString value, long token) {
+        if (!election.isFree()) {
+            throw new IllegalStateException(
+                    "election=" + election.name + " with token=" + election.token + " is not free for token=" + token);
+        }
+        election.leader = session;
+        election.token = token;
+        election.reservedValueBytes = election.shardSet == null
+                ? 0
+                : election.shardSet.getMemberValue(session).size();
+        setLeaderValue(election, value);
+        session.addElection(election);
+    }
+
+    public void requestRelease(Election election, ShardReleaseReason reason) {
+        replayCost.chargeChange();
+        election.isReleaseRequested = true;
+        election.releaseReason = reason;
+        effects.changedElections.add(election);
+    }
+
+    public void endGrant(Election election) {
+        requireNonNull(election.leader).elections.remove(election.name);
+        election.leader = null;
+        election.token = 0;
+        election.isReleaseRequested = false;
+        election.releaseReason = ShardReleaseReason.SHARD_RELEASE_REASON_UNSPECIFIED;
+        setLeaderValue(election, ByteString.EMPTY);
+    }
+
+    private void withdraw(Election election, Session session) {
+        if (election.isLedBy(session)) {
+            endGrant(election);
+        } else {
+            session.elections.remove(election.name);
+            budget.addBytes(-election.removeCandidate(session).size());
+        }
+        budget.addBytes(-ElectionBudget.getEntryBytes(election.name, ByteString.EMPTY));
+        dirtyElections.add(election);
+    }
+
+    /** Part of every change of the leader. */
+    private void setLeaderValue(Election election, ByteString value) {
+        replayCost.chargeChange();
+        budget.addBytes(election.computeAddedBytes(value));
+        election.leaderValue = value;
+        effects.changedElections.add(election);
+        if (election.shardSet != null) {
+            effects.shardsWithNewOwner.add(election);
+            effects.changedShardSets.add(election.shardSet.name);
+        }
+    }
+
+    private Election addPlainElection(String name) {
+        Election election = new Election(name, null, 0);
+        electionsByName.put(name, election);
+        plainElections.put(name, election);
+        return election;
+    }
+
+    /** Checks that no election has the name of a shard from {@code fromIndex} up to {@code shardCount}. */
+    public void checkShardNames(String shardSet, int fromIndex, int shardCount) {
+        for (int index = fromIndex; index < shardCount; index++) {
+            String name = shardSet + "/" + index;
+            replayCost.chargeScan(1);
+            if (plainElections.containsKey(name)) {
+                throw new RequestException(
+                        FailureCode.ALREADY_EXISTS,
+                        "election=" + name + " is in use, and shard_set=" + shardSet + " needs that name");
+            }
+        }
+    }
+
+    public Election addShard(ShardSet shardSet, int index) {
+        replayCost.chargeChange();
+        Election shard = new Election(shardSet.name + "/" + index, shardSet, index);
+        if (electionsByName.put(shard.name, shard) != null) {
+            throw new IllegalStateException("election=" + shard.name + " exists already");
+        }
+        return shard;
+    }
+
+    public void removeShard(Election shard) {
+        electionsByName.remove(shard.name);
+    }
+
+    private void addCandidate(Election election, Session session, ByteString value) {
+        election.addCandidate(session, value);
+        session.addElection(election);
+        budget.addBytes(ElectionBudget.getEntryBytes(election.name, value));
+    }
+
+    private static void addToHold(Election election, Hold hold) {
+        election.hold = hold;
+        hold.elections.add(election);
+    }
+
+    public static void checkCandidateTtl(Session session) {
+        if (session.ttlMillis > Limits.MAX_CANDIDATE_TTL_MILLIS) {
+            throw new RequestException(
+                    FailureCode.INVALID_ARGUMENT,
+                    "ttl_millis=" + session.ttlMillis + " of session_id=" + session.id
+                            + " exceeds a candidate's limit of " + Limits.MAX_CANDIDATE_TTL_MILLIS);
+        }
+    }
+
+    /** Copies what may change, and returns the task that encodes the copy on any thread. */
+    public Consumer<SnapshotHeader.Builder> captureState() {
+        List<Hold> capturedHolds = List.copyOf(holds.values());
+        List<Election.Capture> capturedElections =
+                plainElections.values().stream().map(Election::captureState).toList();
+        return header -> {
+            capturedHolds.forEach(hold -> header.addHolds(HoldState.newBuilder()
+                    .setId(hold.id)
+                    .setDurationMillis(hold.durationMillis)
+                    .setCoversAllElections(hold.coversAllElections)));
+            capturedElections.forEach(
+                    election -> header.addElections(election.encodeState().toByteString()));
+        };
+    }
+
+    public void restoreState(SnapshotHeader header, SessionTable sessions) throws IOException {
+        for (HoldState state : header.getHoldsList()) {
+            addHold(new Hold(state.getId(), state.getDurationMillis(), state.getCoversAllElections()));
+        }
+        for (ByteString encoded : header.getElectionsList()) {
+            ElectionState state = ElectionState.parseFrom(encoded);
+            Election election = addPlainElection(state.getName());
+            for (CandidateState candidate : state.getCandidatesList()) {
+                addCandidate(election, sessions.getSession(candidate.getSessionId(), 0), candidate.getValue());
+            }
+            if (state.getToken() != 0) {
+                grantToFirstCandidate(election, state.getToken());
+            }
+            restoreHold(election, state);
+            effects.clear();
+        }
+    }
+
+    /** Restores the grant and the hold of a shard, after the members of its set. */
+    public void restoreShard(Election shard, ElectionState state, SessionTable sessions) {
+        if (state.getToken() != 0) {
+            CandidateState owner = state.getCandidates(0);
+            grant(shard, sessions.getSession(owner.getSessionId(), 0), owner.getValue(), state.getToken());
+            if (state.getReleaseRequested()) {
+                requestRelease(shard, requireNonNull(ShardReleaseReason.forNumber(state.getReleaseReasonValue())));
+            }
+        }
+        restoreHold(shard, state);
+    }
+
+    private void restoreHold(Election election, ElectionState state) {
+        if (state.getHoldId() != 0) {
+            addToHold(election, requireNonNull(holds.get(state.getHoldId())));
+        }
+    }
+}

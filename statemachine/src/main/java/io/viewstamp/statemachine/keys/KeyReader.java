@@ -1,0 +1,68 @@
+package io.viewstamp.statemachine.keys;
+
+import io.viewstamp.protocol.RangeRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The keys as one request sees them: the current ones with their pending changes or, after {@link #freeze}, a snapshot. */
+public final class KeyReader {
+    private record Frozen(KeyTree tree, long revision, long endSequence) {}
+
+    private final KeyStore keys;
+    private @Nullable Frozen frozen;
+    private long oldestReadRevision = Long.MAX_VALUE;
+
+    public KeyReader(KeyStore keys) {
+        this.keys = keys;
+    }
+
+    /** Hides later changes, also from open cursors. Must precede them, and be followed by {@link #close}. */
+    public void freeze() {
+        if (frozen == null) {
+            frozen = new Frozen(keys.takeSnapshot(), keys.getRevision(), getEndSequence());
+        }
+    }
+
+    public void close() {
+        if (frozen != null) {
+            keys.releaseSnapshot(frozen.tree());
+        }
+    }
+
+    public KeyTree getTree() {
+        return frozen == null ? keys.tree : frozen.tree();
+    }
+
+    long getRevision() {
+        return frozen == null ? keys.getPendingRevision() : frozen.revision();
+    }
+
+    /** See {@link QueueIndex#findFirstRecords}. */
+    @Nullable
+    List<byte[]> findQueueRecords(RangeRequest request) {
+        return frozen == null ? keys.queues.findFirstRecords(request) : null;
+    }
+
+    public long getOldestReadRevision() {
+        return Math.min(oldestReadRevision, getRevision());
+    }
+
+    private long getEndSequence() {
+        return frozen == null ? keys.history.toSequence(keys.history.getChangeCount()) : frozen.endSequence();
+    }
+
+    /** @param targetRevision 0 for {@link #getRevision} */
+    RangeView openView(KeyRange range, long targetRevision, boolean descending) {
+        PastRecords pastRecords = null;
+        if (targetRevision != 0) {
+            KeyStore.checkNotFuture(targetRevision, frozen == null ? keys.getRevision() : frozen.revision());
+            keys.checkReadable(targetRevision);
+            oldestReadRevision = Math.min(oldestReadRevision, targetRevision);
+            byte[] current = range.isSingleKey ? getTree().get(range.start) : null;
+            if (current == null || Records.getModRevision(current) > targetRevision) {
+                pastRecords = new PastRecords(keys, range, targetRevision, getEndSequence(), descending);
+            }
+        }
+        return new RangeView(this, range, descending, pastRecords);
+    }
+}

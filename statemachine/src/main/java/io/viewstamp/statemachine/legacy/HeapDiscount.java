@@ -1,0 +1,60 @@
+package io.viewstamp.statemachine.legacy;
+
+import io.viewstamp.statemachine.namespace.HeapSizes;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+
+/**
+ * Accounts for the state from before feature level 3 as release 0.2.0 did. {@link HeapSizes} charges up to three times as
+ * much, so an upgraded node would otherwise have no room to catch up with the state that it already holds. From that
+ * level on the discount only shrinks, so new state counts in full. No execution depends on it.
+ */
+public final class HeapDiscount {
+    // The differences between the estimates of HeapSizes and those of release 0.2.0.
+    public static final int SESSION_BYTES = HeapSizes.SESSION_BYTES - 320;
+    public static final int CLIENT_BYTES = HeapSizes.CLIENT_BYTES - 256;
+    public static final int EPHEMERAL_KEY_BYTES = HeapSizes.SESSION_INDEX_BYTES - 80;
+
+    private final NamespaceState state;
+    private long limitBytes = Long.MAX_VALUE;
+
+    public HeapDiscount(NamespaceState state) {
+        this.state = state;
+    }
+
+    /** The parameters are those of {@link HeapSizes#estimateElections}. */
+    public static long computeForElections(long budgetBytes, long electionCount, long shardSetCount) {
+        return HeapSizes.estimateElections(budgetBytes, electionCount, shardSetCount) - budgetBytes * 3 / 2;
+    }
+
+    public long getBytes() {
+        return Math.min(
+                limitBytes,
+                (long) state.sessions.getSessions().size() * SESSION_BYTES
+                        + (long) state.clients.getClientCount() * CLIENT_BYTES
+                        + (long) state.keys.getEphemeralKeyCount() * EPHEMERAL_KEY_BYTES
+                        + computeForElections(
+                                state.elections.getStoredBytes(),
+                                state.elections.getElectionCount(),
+                                state.shardSets.getShardSetCount()));
+    }
+
+    /** Called before each entry, so that all replicas have the same limit. */
+    public void updateLimit() {
+        if (limitBytes > 0 && state.hasFeatureLevel(3)) {
+            limitBytes = getBytes();
+        }
+    }
+
+    /** Returns 0 below feature level 3, whose snapshots lack the field. */
+    public long captureState() {
+        return state.hasFeatureLevel(3) ? getBytes() : 0;
+    }
+
+    public void restoreState(long capturedBytes) {
+        limitBytes = getRestoredLimitBytes(state.featureLevel, capturedBytes);
+    }
+
+    public static long getRestoredLimitBytes(int featureLevel, long capturedBytes) {
+        return featureLevel >= 3 ? Math.max(0, capturedBytes) : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,68 @@
+package io.viewstamp.statemachine.namespace;
+
+import io.viewstamp.statemachine.keys.Records;
+
+/** Estimates the heap of replicated state. No execution depends on these figures, so a release may change them. */
+public final class HeapSizes {
+    /** With the primary's timer. */
+    public static final int SESSION_BYTES = 384;
+
+    // Each of the next figures includes the objects that a snapshot creates.
+
+    /** Beyond the {@code ElectionBudget}: an election or a shard with its indexes, and with the timer of a release. */
+    private static final int ELECTION_BYTES = 160;
+
+    private static final int SHARD_SET_BYTES = 2304;
+
+    /** The heap per byte of the {@code ElectionBudget}. A member of a shard set takes the most. */
+    private static final int ELECTION_BUDGET_FACTOR = 4;
+
+    /** The objects of one comparison or operation of a transaction. */
+    public static final int PARSED_OPERATION_BYTES = 128;
+
+    /** An entry of {@code RecentKeyNumbers}. */
+    public static final int RECENT_KEY_BYTES = 80;
+
+    public static final int CLIENT_BYTES = 320;
+    private static final int ARRAY_HEADER_BYTES = 16;
+    private static final int TREE_SLOT_BYTES = 16;
+    public static final int SESSION_INDEX_BYTES = 128;
+
+    /** Kept free for the indexes of the history, so that a full node can delete all its keys in one revision. */
+    private static final int DELETION_BYTES = 32;
+
+    /** The collector's region size in the node's JVM options. No object spans regions, so their ends stay unused. */
+    private static final int REGION_BYTES = 4 << 20;
+
+    private HeapSizes() {}
+
+    public static long estimateState(NamespaceState state) {
+        return state.keys.getHeapBytes()
+                + (long) state.sessions.getSessions().size() * SESSION_BYTES
+                + (long) state.sessions.keyConfirmationNumbers.getEntryCount() * RECENT_KEY_BYTES
+                + (long) state.sessions.detachmentRevisions.getEntryCount() * RECENT_KEY_BYTES
+                + estimateElections(
+                        state.elections.getStoredBytes(),
+                        state.elections.getElectionCount(),
+                        state.shardSets.getShardSetCount())
+                + (long) state.clients.getClientCount() * CLIENT_BYTES
+                + state.clients.getResultBytes()
+                - state.heapDiscount.getBytes();
+    }
+
+    /** Estimates the heap of elections that the {@code ElectionBudget} counts as {@code budgetBytes}. */
+    public static long estimateElections(long budgetBytes, long electionCount, long shardSetCount) {
+        return budgetBytes * ELECTION_BUDGET_FACTOR + electionCount * ELECTION_BYTES + shardSetCount * SHARD_SET_BYTES;
+    }
+
+    public static int estimateRecord(byte[] record) {
+        return estimateRecord(record.length, Records.getSessionId(record) != 0);
+    }
+
+    public static int estimateRecord(int length, boolean ephemeral) {
+        int arrayBytes = (ARRAY_HEADER_BYTES + length + 7) & -8;
+        int paddedBytes =
+                arrayBytes < REGION_BYTES / 256 ? arrayBytes : REGION_BYTES / Math.max(1, REGION_BYTES / arrayBytes);
+        return paddedBytes + TREE_SLOT_BYTES + DELETION_BYTES + (ephemeral ? SESSION_INDEX_BYTES : 0);
+    }
+}

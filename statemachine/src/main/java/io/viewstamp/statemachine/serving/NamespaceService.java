@@ -1,0 +1,338 @@
+package io.viewstamp.statemachine.serving;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.protocol.NamespaceInfo;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.HistoryPins;
+import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.Snapshot;
+import io.viewstamp.statemachine.admission.WriteAdmission;
+import io.viewstamp.statemachine.admission.WriteBacklog;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.codec.LogEntries;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.keys.KeyRange;
+import io.viewstamp.statemachine.keys.Records;
+import io.viewstamp.statemachine.log.ApplyQueue;
+import io.viewstamp.statemachine.namespace.GrantDelay;
+import io.viewstamp.statemachine.namespace.HeapSizes;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.snapshot.NamespaceSnapshot;
+import io.viewstamp.statemachine.snapshot.SnapshotMeter;
+import io.viewstamp.statemachine.work.WorkBudget;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A namespace: the replicated {@link NamespaceState} and, while this replica serves, a {@link WriteProcessor}. */
+public final class NamespaceService implements GroupService {
+    private final ServiceContext context;
+    private final NamespaceOptions options;
+    private final NamespaceState state;
+    private final HistoryPins pins;
+    private final ApplyQueue applyQueue;
+    private @Nullable LogEntry suspendedEntry;
+    private int servingStopCount;
+    private long processedRecordCount;
+
+    /** Null while not serving, and until the entries of earlier views are applied. */
+    private @Nullable WriteProcessor primary;
+
+    /** Null until the first read. */
+    private @Nullable Reads reads;
+
+    private NamespaceService(ServiceContext context, NamespaceOptions options, NamespaceState state) {
+        this.context = context;
+        this.options = options;
+        this.state = state;
+        this.pins = new HistoryPins(context, options);
+        this.applyQueue = new ApplyQueue(context);
+    }
+
+    /** Returns an empty namespace, which serves clients after an {@code activate} command. */
+    public static NamespaceService create(ServiceContext context) {
+        return create(context, NamespaceOptions.DEFAULT);
+    }
+
+    public static NamespaceService create(ServiceContext context, NamespaceOptions options) {
+        return new NamespaceService(context, options, new NamespaceState());
+    }
+
+    /**
+     * Reads the output of {@link Snapshot#writeTo}. May run on any thread, and does not call {@code context}.
+     *
+     * @throws IOException if {@code input} is truncated or has an unknown format version
+     */
+    public static NamespaceService restore(ServiceContext context, InputStream input) throws IOException {
+        return restore(context, input, NamespaceOptions.DEFAULT);
+    }
+
+    public static NamespaceService restore(ServiceContext context, InputStream input, NamespaceOptions options)
+            throws IOException {
+        return restore(context, input, options, _ -> true);
+    }
+
+    /** As above. {@code hasRoom} receives the growing heap estimate of the state, and causes an IOException by returning false. */
+    public static NamespaceService restore(
+            ServiceContext context, InputStream input, NamespaceOptions options, LongPredicate hasRoom)
+            throws IOException {
+        return new NamespaceService(context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasRoom)));
+    }
+
+    /** Calls {@code hasRoom} as {@link #restore} would, but builds no state. */
+    public static void measureSnapshot(InputStream input, LongPredicate hasRoom) throws IOException {
+        NamespaceSnapshot.measureState(input, new SnapshotMeter(hasRoom));
+    }
+
+    @Override
+    public void apply(long opNumber, byte[] command) {
+        if (!applyQueue.isEmpty() || !applyStep(opNumber, command)) {
+            applyQueue.addEntry(() -> applyStep(opNumber, command), command.length);
+        }
+    }
+
+    @Override
+    public void runAfterApplied(Runnable action) {
+        applyQueue.runAfterEntries(action);
+    }
+
+    @Override
+    public boolean isApplying() {
+        return !applyQueue.isEmpty();
+    }
+
+    @Override
+    public boolean applyStep(long opNumber, byte[] command) {
+        if (reads != null) {
+            reads.beforeApplyStep();
+        }
+        WorkBudget budget = options.createWorkBudget();
+        // Reads and the loading of a snapshot charge replayCost too, but a replay does not repeat them.
+        long initialRecordCount = state.replayCost.getRecordCount();
+        if (primary == null) {
+            applyAsBackup(opNumber, command, budget);
+        } else {
+            primary.apply(opNumber, budget);
+        }
+        processedRecordCount += budget.getChargedCount() + state.replayCost.getRecordCount() - initialRecordCount;
+        if (reads != null) {
+            reads.afterApplyStep();
+        }
+        pins.removePinsBefore(state.keys.getCompactRevision());
+        state.shardSets.timers.setDeadlines(context);
+        if (state.effects.addedHold != null) {
+            GrantDelay.startTimers(state, state.effects.addedHold, context.getNanoTime());
+        }
+        return !state.isSuspended();
+    }
+
+    private void applyAsBackup(long opNumber, byte[] command, WorkBudget budget) {
+        KeyWrite write = suspendedEntry == null ? KeyWrite.tryDecode(command) : null;
+        if (write != null) {
+            state.applyKeyWrite(write);
+            return;
+        }
+        LogEntry entry = suspendedEntry == null ? LogEntries.decode(command) : suspendedEntry;
+        state.apply(opNumber, entry, budget);
+        suspendedEntry = state.isSuspended() ? entry : null;
+    }
+
+    @Override
+    public void startServing() {
+        if (primary != null) {
+            throw new IllegalStateException("startServing was called while serving");
+        }
+        int stopCount = servingStopCount;
+        runAfterApplied(() -> {
+            if (stopCount == servingStopCount) {
+                primary = new WriteProcessor(context, options, state, pins, applyQueue);
+            }
+        });
+    }
+
+    private WriteProcessor getWriteProcessor() {
+        if (primary == null) {
+            throw RequestException.newOverloaded("the primary is changing");
+        }
+        return primary;
+    }
+
+    @Override
+    public void stopServing() {
+        servingStopCount++;
+        WriteProcessor stopped = primary;
+        primary = null;
+        if (stopped != null) {
+            stopped.stop();
+        }
+    }
+
+    @Override
+    public void stopReads() {
+        Reads stopped = reads;
+        reads = null;
+        if (stopped != null) {
+            stopped.stop(Failure.newBuilder()
+                    .setCode(FailureCode.NOT_PRIMARY)
+                    .setMessage("this replica cannot confirm that its state is current")
+                    .setRoute(context.getRoute())
+                    .build());
+        }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return primary == null ? state.featureLevel : primary.getLoggedFeatureLevel();
+    }
+
+    @Override
+    public boolean tryHandle(ClientRequest request, Caller caller) {
+        try {
+            validateRequest(request, caller);
+            if (GroupService.needsPrimary(request) && request.getBodyCase() != Request.BodyCase.GET_SESSION) {
+                return getWriteProcessor().tryHandle(request, caller);
+            } else {
+                if (reads == null) {
+                    reads = new Reads(
+                            context,
+                            options,
+                            state,
+                            pins,
+                            applyQueue,
+                            session -> getWriteProcessor().getRemainingMillis(session));
+                }
+                reads.handle(request, caller);
+            }
+        } catch (RequestException exception) {
+            caller.sendFailure(request.id(), exception.getFailure());
+        }
+        return true;
+    }
+
+    private void validateRequest(ClientRequest request, Caller caller) {
+        try {
+            RequestValidator.validate(request, caller);
+        } catch (RequestException exception) {
+            // After any other code, a client may conclude that the writes behind this one have not executed.
+            FailureCode code = exception.getFailure().getCode();
+            boolean isFinalResult = code == FailureCode.INVALID_ARGUMENT || code == FailureCode.LIMIT_EXCEEDED;
+            if (isFinalResult && primary != null && request.getBodyCase() == Request.BodyCase.WRITE) {
+                primary.skipRequestNumber(request.toMessage().getWrite());
+            }
+            throw exception;
+        }
+    }
+
+    @Override
+    public void onCallerClosed(Caller caller) {
+        if (reads != null) {
+            reads.onCallerClosed(caller);
+        }
+    }
+
+    @Override
+    public void onCallerWritable(Caller caller) {
+        if (reads != null) {
+            reads.onCallerWritable(caller);
+        }
+    }
+
+    @Override
+    public void tick() {
+        if (primary != null) {
+            primary.tick();
+        }
+        if (reads != null) {
+            reads.tick();
+        }
+    }
+
+    @Override
+    public Snapshot takeSnapshot() {
+        if (state.isSuspended()) {
+            throw new IllegalStateException("takeSnapshot was called between the steps of an entry");
+        }
+        return new NamespaceSnapshot(state);
+    }
+
+    @Override
+    public long getStateBytes() {
+        return HeapSizes.estimateState(state);
+    }
+
+    @Override
+    public long getTransientBytes() {
+        return state.keys.getRetainedBytes() + applyQueue.getQueuedBytes();
+    }
+
+    @Override
+    public long getProcessedRecordCount() {
+        return processedRecordCount;
+    }
+
+    @Override
+    public ToLongFunction<byte[]> createCostEstimator() {
+        return new WriteAdmission(context, state, new WriteBacklog())::estimateLoggedCommand;
+    }
+
+    @Override
+    public NamespaceInfo getInfo() {
+        return state.getInfo();
+    }
+
+    @Override
+    public long computeMaxSuccessorDelayMillis(Collection<byte[]> commands) {
+        return GrantDelay.computeUpperBound(state, commands);
+    }
+
+    @Override
+    public long discardKeysBefore(ByteString endKey) {
+        return state.keys.discardRecordsBefore(endKey);
+    }
+
+    @Override
+    public List<KeyValue> exportKeys(ByteString fromKey, int maxBytes) {
+        List<KeyValue> keyValues = new ArrayList<>();
+        long[] exportedBytes = {0};
+        state.keys.tree.scan(KeyRange.startingAt(fromKey), false, record -> {
+            if (Records.getSessionId(record) != 0) {
+                return true;
+            }
+            exportedBytes[0] += record.length;
+            return (keyValues.isEmpty() || exportedBytes[0] <= maxBytes)
+                    && keyValues.add(Records.toKeyValue(record, true));
+        });
+        return keyValues;
+    }
+
+    @Override
+    public long getHistoryBytes() {
+        return state.keys.getHistoryHeapBytes();
+    }
+
+    @Override
+    public long getListedHistoryBytes() {
+        long revision = pins.getOldestListingRevision();
+        return revision == HistoryPins.NO_REVISION || revision < state.keys.getCompactRevision()
+                ? 0
+                : state.keys.history.getBytesFrom(state.keys.history.findRevision(revision));
+    }
+
+    @Override
+    public HistoryPins getHistoryPins() {
+        return pins;
+    }
+}

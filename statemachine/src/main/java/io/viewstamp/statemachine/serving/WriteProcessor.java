@@ -1,0 +1,401 @@
+package io.viewstamp.statemachine.serving;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.Failure;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.RenewSessionsResponse;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.DeletionStep;
+import io.viewstamp.statemachine.HistoryPins;
+import io.viewstamp.statemachine.NamespaceOptions;
+import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.admission.ResultEvictor;
+import io.viewstamp.statemachine.admission.WriteAdmission;
+import io.viewstamp.statemachine.admission.WriteBacklog;
+import io.viewstamp.statemachine.admission.WriteCost;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.KeyWrite;
+import io.viewstamp.statemachine.codec.KeyWriteResponse;
+import io.viewstamp.statemachine.elections.Hold;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.format.SessionList;
+import io.viewstamp.statemachine.format.Settings;
+import io.viewstamp.statemachine.keys.Compactor;
+import io.viewstamp.statemachine.log.ApplyQueue;
+import io.viewstamp.statemachine.log.LogWriter;
+import io.viewstamp.statemachine.log.LoggedTimerQueue;
+import io.viewstamp.statemachine.log.ServingClock;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.sessions.SessionTimers;
+import io.viewstamp.statemachine.work.WorkBudget;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves writes and sessions for one period as primary, and owns the timers that append entries. A response comes from
+ * the request alone, from a log entry, or from the state at the moment of a quorum confirmation.
+ */
+final class WriteProcessor {
+    private static final int MAX_UNCONFIRMED_REQUESTS = 131_072;
+
+    private record UnconfirmedRequest(Request request, Caller caller) {}
+
+    private final ServiceContext context;
+    private final NamespaceOptions options;
+    private final NamespaceState state;
+    private final ApplyQueue applyQueue;
+    private final LogWriter log;
+    private final WriteBacklog backlog = new WriteBacklog();
+    private final WriteAdmission admission;
+    private final AcquisitionDelays acquisitionDelays;
+    private final ServingClock clock;
+    private final SessionTimers sessionTimers;
+    private final Compactor compactor;
+    private final ResultEvictor resultEvictor;
+    private final LoggedTimerQueue timerQueue;
+    private final FeatureUpgrade upgrade;
+    private final ArrayDeque<UnconfirmedRequest> unconfirmedRequests = new ArrayDeque<>();
+    private final Runnable confirmationAction = this::answerOldestRequest;
+    private final LongOpenHashSet endingHoldIds = new LongOpenHashSet();
+
+    // In the log, and not applied yet.
+    private final Long2IntOpenHashMap revocationCountsBySessionId = new Long2IntOpenHashMap();
+    private int sealAndEvictionCount;
+
+    private long lastProbeMillis;
+    private boolean isCompactorTickDue;
+    private boolean isStopped;
+
+    WriteProcessor(
+            ServiceContext context,
+            NamespaceOptions options,
+            NamespaceState state,
+            HistoryPins pins,
+            ApplyQueue applyQueue) {
+        this.context = context;
+        this.options = options;
+        this.state = state;
+        this.applyQueue = applyQueue;
+        this.log = new LogWriter(context, SessionTimers.createFirstEntry(state));
+        this.clock = new ServingClock(context, state.sessions.servingClockMillis);
+        this.sessionTimers = new SessionTimers(state, context, clock, log);
+        this.compactor = new Compactor(state.keys, pins, options, clock, log);
+        this.resultEvictor = new ResultEvictor(context, state, clock, log);
+        this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
+        this.admission = new WriteAdmission(context, state, backlog);
+        this.acquisitionDelays = new AcquisitionDelays(context, state);
+        this.upgrade = new FeatureUpgrade(context, log, state.featureLevel);
+        this.lastProbeMillis = clock.getMillis();
+    }
+
+    int getLoggedFeatureLevel() {
+        return upgrade.getLoggedLevel();
+    }
+
+    /** Handles a valid write or renewal. Returns false if it is a write that must wait. */
+    boolean tryHandle(ClientRequest request, Caller caller) {
+        if (request.getBodyCase() == Request.BodyCase.WRITE) {
+            return trySubmitWrite(request, caller);
+        }
+        renewSessions(request.toMessage(), caller);
+        return true;
+    }
+
+    private void renewSessions(Request request, Caller caller) {
+        sessionTimers.extendDeadlines(request.getRenewSessions().getSessionsList());
+        if (unconfirmedRequests.size() >= MAX_UNCONFIRMED_REQUESTS) {
+            throw RequestException.newOverloaded(
+                    MAX_UNCONFIRMED_REQUESTS + " session requests are waiting for a quorum confirmation");
+        }
+        unconfirmedRequests.add(new UnconfirmedRequest(request, caller));
+        context.confirmPrimary(confirmationAction);
+    }
+
+    private boolean trySubmitWrite(ClientRequest decoded, Caller caller) {
+        upgrade.raiseLevelIfSupported();
+        if (decoded instanceof ClientRequest.Put put
+                && (put.write().sessionId() == 0 || !acquisitionDelays.isActive())
+                && admission.hasRoomForKey(put.write())
+                && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
+            WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
+            if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode())
+                    && !tryChargeDeletion(cost, caller.isNode() ? DeletionStep.NODE_WRITE : null)) {
+                return false;
+            }
+            checkSubmitted(log.submit(put, caller));
+            resultEvictor.keepResults(put.write().clientId(), put.timeoutMillis());
+            backlog.addWrite(log.getLastOpNumber(), cost);
+            return true;
+        }
+        Request request = decoded.toMessage();
+        FeatureUpgrade.checkRequest(request, upgrade.getLoggedLevel(), context);
+        Command command = request.getWrite().getCommand();
+        LogEntry.Builder entry = LogEntry.newBuilder()
+                .setWrite(request.getWrite())
+                .setClientTimeoutMillis(resultEvictor.getUnloggedTimeoutMillis(
+                        request.getWrite().getClientId(), request.getTimeoutMillis()));
+        if (command.hasJoinShardSet() && upgrade.getLoggedLevel() > FeatureLevel.INITIAL) {
+            entry.setPreferenceSeed(context.getRoute().getGroupId());
+        }
+        if (command.hasActivate()) {
+            entry.setSettings(Settings.newBuilder()
+                    .setMaxClientCount(options.maxClientCount())
+                    .setMaxCachedResultBytes(options.maxCachedResultBytes())
+                    .setMaxResponseBytes(options.maxResponseBytes()));
+        }
+        if (acquisitionDelays.isCommandDelayed(command)) {
+            // The refusal is logged, so that the retry of an executed write still gets its first result.
+            entry.setWrite(request.getWrite().toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
+                    .setRefusal(AcquisitionDelays.REFUSAL);
+        }
+        WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
+        Command admitted = entry.getWrite().getCommand();
+        if (!tryChargeWrite(cost, WriteAdmission.isEssential(admitted) || caller.isNode())
+                && !tryChargeDeletion(cost, admission.findDeletionStep(admitted, caller))) {
+            return false;
+        }
+        checkSubmitted(log.submit(entry.build(), decoded, caller));
+        backlog.addWrite(log.getLastOpNumber(), cost);
+        resultEvictor.keepResults(request.getWrite().getClientId(), request.getTimeoutMillis());
+        countRevocation(command, 1);
+        acquisitionDelays.addDelays(admitted);
+        return true;
+    }
+
+    /**
+     * Logs a failing command under the number of an invalid write, so that the writes behind it are in order. If the log has no
+     * room, their client sends them again.
+     */
+    void skipRequestNumber(Write write) {
+        RequestValidator.validateNumbers(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());
+        LogEntry entry = LogEntry.newBuilder()
+                .setWrite(write.toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
+                .build();
+        if (write.getClientId() != 0 && context.tryChargeWrite(entry.getSerializedSize(), false)) {
+            log.submit(entry, null, null);
+        }
+    }
+
+    private boolean tryChargeWrite(WriteCost cost, boolean isEssential) {
+        return backlog.hasRoom(cost) && context.tryChargeWrite(cost.getBytes(), isEssential);
+    }
+
+    private boolean tryChargeDeletion(WriteCost cost, @Nullable DeletionStep step) {
+        return step != null && backlog.hasRoom(cost) && context.tryChargeDeletion(step, cost.getBytes());
+    }
+
+    private void countRevocation(Command command, int increment) {
+        if (command.hasSeal() || command.getManageShardSet().hasEvict()) {
+            sealAndEvictionCount += increment;
+        } else if (command.hasRevokeSession()) {
+            long sessionId = command.getRevokeSession().getSessionId();
+            revocationCountsBySessionId.addTo(sessionId, increment);
+            revocationCountsBySessionId.remove(sessionId, 0);
+        }
+    }
+
+    /**
+     * Returns true if an entry that is not applied yet may change the answer to a renewal. The wait after a revocation
+     * counts from its commit, so no renewal that follows it may be acknowledged. And while this replica is behind the
+     * commit number, another may already have reported a new session.
+     */
+    private boolean dependsOnUnappliedEntry(List<SessionRef> references) {
+        for (SessionRef reference : references) {
+            if (revocationCountsBySessionId.containsKey(reference.getSessionId())
+                    || (!applyQueue.isEmpty() && state.sessions.findSession(reference) == null)) {
+                return true;
+            }
+        }
+        return sealAndEvictionCount > 0;
+    }
+
+    private void submitEntry(LogEntry.Builder entry, Request request, Caller caller) {
+        checkSubmitted(log.submit(entry.build(), ClientRequest.fromMessage(request), caller));
+    }
+
+    private static void checkSubmitted(boolean submitted) {
+        if (!submitted) {
+            throw RequestException.newOverloaded("the log is full or the group is reconfiguring");
+        }
+    }
+
+    private void answerOldestRequest() {
+        UnconfirmedRequest confirmed = unconfirmedRequests.remove();
+        Request request = confirmed.request();
+        answerRenewal(
+                request,
+                confirmed.caller(),
+                dependsOnUnappliedEntry(request.getRenewSessions().getSessionsList()));
+    }
+
+    long getRemainingMillis(Session session) {
+        return sessionTimers.getRemainingMillis(session);
+    }
+
+    private void answerRenewal(Request request, Caller caller, boolean forceLogEntry) {
+        List<SessionRef> references = request.getRenewSessions().getSessionsList();
+        try {
+            state.checkActive();
+            if (forceLogEntry || sessionTimers.requiresLogEntry(references)) {
+                submitEntry(
+                        LogEntry.newBuilder()
+                                .setRenewSessions(SessionList.newBuilder().addAllSessions(references)),
+                        request,
+                        caller);
+                return;
+            }
+            RenewSessionsResponse.Builder response =
+                    RenewSessionsResponse.newBuilder().setRevision(state.keys.getRevision());
+            for (SessionRef reference : references) {
+                Session session = state.sessions.findSession(reference);
+                response.addTtlMillis(session == null ? 0 : session.ttlMillis);
+            }
+            caller.send(Response.newBuilder()
+                    .setId(request.getId())
+                    .setRenewSessions(response)
+                    .build());
+        } catch (RequestException exception) {
+            caller.sendFailure(request, exception.getFailure());
+        }
+    }
+
+    /** Applies one step of the oldest submitted entry, whose parsed form is still at hand. */
+    void apply(long opNumber, WorkBudget budget) {
+        LogWriter.Submission submission = log.getSubmission(opNumber);
+        if (submission.keyWrite() != null) {
+            backlog.onApplied(opNumber);
+            applyKeyWrite(submission, submission.keyWrite());
+            return;
+        }
+        LogEntry entry = submission.entry();
+        Response result = state.apply(opNumber, entry, budget);
+        if (state.isSuspended()) {
+            return;
+        }
+        log.removeOldestSubmission();
+        backlog.onApplied(opNumber);
+        countRevocation(entry.getWrite().getCommand(), -1);
+        if (entry.hasEndHoldId()) {
+            endingHoldIds.remove(entry.getEndHoldId());
+        }
+        sessionTimers.onApplied(entry, state.effects);
+        ClientRequest request = submission.request();
+        Caller caller = submission.caller();
+        if (request != null && caller != null) {
+            if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS) {
+                answerRenewal(request.toMessage(), caller, false);
+            } else {
+                sendResult(request, caller, result);
+            }
+        }
+        if (entry.hasExpireSessions()) {
+            context.runAtIterationEnd(this::continueExpiry);
+        }
+        tickCompactorIfDue();
+    }
+
+    /** Under a steady load of long entries, no tick falls between two of them. */
+    private void tickCompactorIfDue() {
+        if (isCompactorTickDue && state.isActive() && !state.isSuspended()) {
+            isCompactorTickDue = false;
+            compactor.tick(context.getHistoryLimits(), context.getProtectedRevision(), state.hasFeatureLevel(2));
+        }
+    }
+
+    private void applyKeyWrite(LogWriter.Submission submission, KeyWrite write) {
+        Response result = state.applyKeyWrite(write);
+        log.removeOldestSubmission();
+        ClientRequest request = Objects.requireNonNull(submission.request());
+        Caller caller = Objects.requireNonNull(submission.caller());
+        if (result == null) {
+            caller.send(new KeyWriteResponse(request.id(), state.keys.getRevision(), write.isConditional()));
+        } else {
+            sendResult(request, caller, result);
+        }
+    }
+
+    private void sendResult(ClientRequest request, Caller caller, Response result) {
+        Response translated = result.hasFailure() ? admission.translateResult(request.toMessage(), result) : result;
+        caller.send(translated.toBuilder().setId(request.id()).build());
+    }
+
+    void tick() {
+        if (!state.isActive()) {
+            return;
+        }
+        upgrade.raiseLevelIfSupported();
+        isCompactorTickDue = true;
+        tickCompactorIfDue();
+        sessionTimers.markLateSessions();
+        sessionTimers.logClockIfDue();
+        endElapsedHolds();
+        timerQueue.tick();
+        resultEvictor.tick();
+        // Probes bound the part of an outage that counts against sessions.
+        long nowMillis = clock.getMillis();
+        long intervalMillis = sessionTimers.getShortestTtlMillis() / 4;
+        if (nowMillis - lastProbeMillis >= intervalMillis || sessionTimers.hasOverdueSession()) {
+            lastProbeMillis = nowMillis;
+            clock.probeQuorum(this::onProbeConfirmed);
+        }
+    }
+
+    private void continueExpiry() {
+        if (!isStopped && sessionTimers.hasOverdueSession()) {
+            clock.probeQuorum(this::onProbeConfirmed);
+        }
+    }
+
+    private void onProbeConfirmed() {
+        if (!state.isActive()) {
+            return;
+        }
+        sessionTimers.expireOverdueSessions();
+    }
+
+    private void endElapsedHolds() {
+        for (Hold hold : state.elections.getHolds()) {
+            if (hold.pollTimer(context.getNanoTime())
+                    && !endingHoldIds.contains(hold.id)
+                    && log.submit(LogEntry.newBuilder().setEndHoldId(hold.id))) {
+                endingHoldIds.add(hold.id);
+            }
+        }
+    }
+
+    /** Fails every open request. */
+    void stop() {
+        isStopped = true;
+        Failure notPrimary = Failure.newBuilder()
+                .setCode(FailureCode.NOT_PRIMARY)
+                .setMessage("this replica is no longer the primary")
+                .setRoute(context.getRoute())
+                .build();
+        Failure outcomeUnknown = notPrimary.toBuilder()
+                .setCode(FailureCode.OUTCOME_UNKNOWN)
+                .setMessage("the primary stopped serving before the write committed")
+                .build();
+        for (LogWriter.Submission submission : log.getSubmissions()) {
+            ClientRequest request = submission.request();
+            Caller caller = submission.caller();
+            if (request != null && caller != null) {
+                caller.sendFailure(
+                        request.id(), request.getBodyCase() == Request.BodyCase.WRITE ? outcomeUnknown : notPrimary);
+            }
+        }
+        for (UnconfirmedRequest unconfirmed : unconfirmedRequests) {
+            unconfirmed.caller().sendFailure(unconfirmed.request(), notPrimary);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.viewstamp.statemachine.sessions;
+
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the sessions and joins of a namespace, which orders the processes that use one instance id. From feature level 3
+ * the numbers also grow from one group of the namespace to the next, whose op-numbers start again.
+ */
+public final class Incarnations {
+    /** 0 below feature level 3. */
+    public long lastNumber;
+
+    /** Passes the number of the entry at {@code opNumber} to {@code command}. A command that throws uses up no number. */
+    public <T extends @Nullable Object> T executeWithNextNumber(
+            NamespaceState state, long opNumber, LongFunction<T> command) {
+        if (!state.hasFeatureLevel(3)) {
+            return command.apply(opNumber);
+        }
+        long number = Math.max(lastNumber + 1, Math.max(opNumber, state.keys.getRevision()));
+        T result = command.apply(number);
+        lastNumber = number;
+        return result;
+    }
+}

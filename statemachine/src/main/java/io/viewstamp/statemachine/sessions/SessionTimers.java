@@ -1,0 +1,288 @@
+package io.viewstamp.statemachine.sessions;
+
+import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.ServiceContext;
+import io.viewstamp.statemachine.format.LateSessions;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.format.SessionList;
+import io.viewstamp.statemachine.log.LogWriter;
+import io.viewstamp.statemachine.log.ServingClock;
+import io.viewstamp.statemachine.namespace.Effects;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The primary's session deadlines, on the {@link ServingClock}.
+ *
+ * <p>A renewal normally writes no log entry, so a new primary must assume that every session was renewed just before
+ * the view change. To keep repeated view changes from extending a dead session forever, it marks the sessions that
+ * are late as idle. If its predecessor did not serve long enough for that, its first entry marks all sessions. The renewal of an idle session is acknowledged only after a log entry has cleared the mark. A session
+ * that is still idle at the next view change has therefore had no acknowledged renewal since it was marked, and keeps
+ * its deadline. The primary logs the serving clock while idle sessions exist, so that its successor continues from
+ * there.
+ *
+ * <p>Expiry may always be late. It is postponed while renewals may be waiting for the service, and after an outage.
+ */
+public final class SessionTimers {
+    private static final int MAX_SESSIONS_PER_EXPIRY = 256;
+
+    /** Entries that commit together are applied without a break, so this bounds the stall of a mass expiry. */
+    private static final int MAX_EXPIRING_SESSIONS = 2048;
+
+    private static final int MAX_SESSIONS_PER_MARK = 4096;
+
+    /** Clients renew after a third of the TTL. */
+    private static final double LATE_TTL_FRACTION = 0.4;
+
+    /** Covers the clients' backoff after a long outage; a backlog that follows postpones expiry by itself. */
+    private static final long MAX_OUTAGE_GRACE_MILLIS = 10_000;
+
+    private static final long MIN_CLOCK_ENTRY_INTERVAL_MILLIS = 100;
+    private static final long MAX_CLOCK_ENTRY_INTERVAL_MILLIS = 60_000;
+
+    private static final class Timer {
+        final Session session;
+        long deadlineMillis;
+
+        /** The timer's position in the queue. A renewal changes only the deadline; the position follows when due. */
+        long queuedDeadlineMillis;
+
+        /** An expiry entry is in the log. */
+        boolean isExpiring;
+
+        boolean isRenewed;
+        boolean isMarkPending;
+
+        Timer(Session session) {
+            this.session = session;
+        }
+    }
+
+    private final ServiceContext context;
+    private final SessionTable sessions;
+    private final ServingClock clock;
+    private final LogWriter log;
+    private final Long2ObjectOpenHashMap<Timer> timers = new Long2ObjectOpenHashMap<>();
+    private final TreeSet<Timer> queue =
+            new TreeSet<>(Comparator.<Timer>comparingLong(timer -> timer.queuedDeadlineMillis)
+                    .thenComparingLong(timer -> timer.session.id));
+    private final PostponementTimer postponement;
+    private final long startMillis;
+    private final long graceEndMillis;
+
+    /** The sessions from before this primary that have not been checked for a late mark; null once all have. */
+    private @Nullable ArrayDeque<Timer> uncheckedTimers;
+
+    private int expiringCount;
+    private boolean isMarkPending;
+    private long shortestTtlMillis = Long.MAX_VALUE;
+    private long nextClockEntryElapsedMillis = MIN_CLOCK_ENTRY_INTERVAL_MILLIS;
+
+    public SessionTimers(NamespaceState state, ServiceContext context, ServingClock clock, LogWriter log) {
+        this.context = context;
+        this.sessions = state.sessions;
+        this.clock = clock;
+        this.log = log;
+        this.startMillis = clock.getMillis();
+        this.postponement = new PostponementTimer(context.getNanoTime(), startMillis);
+        LogEntry firstEntry = createFirstEntry(state);
+        this.isMarkPending = firstEntry != null && firstEntry.hasMarkSessionsIdle();
+        for (Session session : sessions.getSessions()) {
+            addTimer(session, session.isIdle() ? session.idleSinceMillis : startMillis);
+        }
+        long outageMillis = TimeUnit.NANOSECONDS.toMillis(context.getOutageNanos());
+        this.graceEndMillis = timers.isEmpty() || outageMillis == 0
+                ? 0
+                : startMillis
+                        + Math.min(shortestTtlMillis, MAX_OUTAGE_GRACE_MILLIS)
+                        + Math.min(outageMillis, MAX_OUTAGE_GRACE_MILLIS);
+        if (state.hasFeatureLevel(2) && (firstEntry != null || sessions.areLateMarksIncomplete)) {
+            uncheckedTimers = new ArrayDeque<>(queue);
+        }
+    }
+
+    /** Returns the entry with which a new primary must begin, if any. */
+    public static @Nullable LogEntry createFirstEntry(NamespaceState state) {
+        if (state.sessions.getSessions().isEmpty()) {
+            return null;
+        }
+        return state.hasFeatureLevel(2) && !state.sessions.areLateMarksIncomplete
+                ? LogEntry.newBuilder()
+                        .setMarkLateSessions(LateSessions.getDefaultInstance())
+                        .build()
+                : LogEntry.newBuilder()
+                        .setMarkSessionsIdle(Empty.getDefaultInstance())
+                        .build();
+    }
+
+    /** Marks the next sessions that have missed their first renewal with this primary. */
+    public void markLateSessions() {
+        if (uncheckedTimers == null
+                || (!timers.isEmpty() && clock.getElapsedMillis() < LATE_TTL_FRACTION * shortestTtlMillis)) {
+            return;
+        }
+        List<Timer> checked =
+                uncheckedTimers.stream().limit(MAX_SESSIONS_PER_MARK).toList();
+        List<Timer> lateTimers = checked.stream()
+                .filter(timer -> !timer.isRenewed && !timer.session.isIdle())
+                .toList();
+        LateSessions.Builder late = LateSessions.newBuilder()
+                .setIdleSinceMillis(startMillis)
+                .setComplete(checked.size() == uncheckedTimers.size());
+        lateTimers.forEach(timer -> late.addSessions(toReference(timer.session)));
+        if (log.submit(LogEntry.newBuilder().setMarkLateSessions(late))) {
+            lateTimers.forEach(timer -> timer.isMarkPending = true);
+            for (int count = 0; count < checked.size(); count++) {
+                uncheckedTimers.remove();
+            }
+            uncheckedTimers = late.getComplete() ? null : uncheckedTimers;
+        }
+    }
+
+    private static SessionRef.Builder toReference(Session session) {
+        return SessionRef.newBuilder().setSessionId(session.id).setGeneration(session.generation);
+    }
+
+    private void addTimer(Session session, long renewalMillis) {
+        Timer timer = new Timer(session);
+        extendDeadline(timer, renewalMillis);
+        enqueueTimer(timer);
+        timers.put(session.id, timer);
+        shortestTtlMillis = Math.min(shortestTtlMillis, session.ttlMillis);
+    }
+
+    private static void extendDeadline(Timer timer, long renewalMillis) {
+        // The added millisecond covers the rounding of the clock.
+        timer.deadlineMillis = renewalMillis + timer.session.ttlMillis + 1;
+    }
+
+    private void enqueueTimer(Timer timer) {
+        timer.queuedDeadlineMillis = timer.deadlineMillis;
+        queue.add(timer);
+    }
+
+    /** Returns a lower bound of the TTLs of all sessions, or {@link Long#MAX_VALUE} if there is none. */
+    public long getShortestTtlMillis() {
+        return timers.isEmpty() ? Long.MAX_VALUE : shortestTtlMillis;
+    }
+
+    public long getRemainingMillis(Session session) {
+        return Math.clamp(timers.get(session.id).deadlineMillis - clock.getMillis(), 0, session.ttlMillis);
+    }
+
+    public void onApplied(LogEntry entry, Effects effects) {
+        isMarkPending &= !entry.hasMarkSessionsIdle();
+        for (SessionRef reference : entry.getMarkLateSessions().getSessionsList()) {
+            if (sessions.findSession(reference) != null) {
+                timers.get(reference.getSessionId()).isMarkPending = false;
+            }
+        }
+        if (effects.openedSession != null) {
+            addTimer(effects.openedSession, clock.getMillis());
+        }
+        for (Session session : effects.endedSessions) {
+            Timer timer = timers.remove(session.id);
+            if (timer.isExpiring) {
+                expiringCount--;
+            } else {
+                queue.remove(timer);
+            }
+        }
+    }
+
+    /** Extends deadlines when a renewal arrives. That is safe even if the renewal is never acknowledged. */
+    public void extendDeadlines(List<SessionRef> references) {
+        long nowMillis = clock.getMillis();
+        for (SessionRef reference : references) {
+            Session session = sessions.findSession(reference);
+            if (session != null) {
+                Timer timer = timers.get(session.id);
+                timer.isRenewed = true;
+                extendDeadline(timer, nowMillis);
+            }
+        }
+    }
+
+    /**
+     * Returns true if a renewal must not be answered before a log entry of its own is applied. Behind an expiry entry
+     * it can neither succeed, nor report an end that a view change might still discard.
+     */
+    public boolean requiresLogEntry(List<SessionRef> references) {
+        for (SessionRef reference : references) {
+            Session session = sessions.findSession(reference);
+            if (session != null
+                    && (isMarkPending
+                            || session.isIdle()
+                            || timers.get(session.id).isExpiring
+                            || timers.get(session.id).isMarkPending)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean hasOverdueSession() {
+        return !queue.isEmpty() && findOverdueTimer(getExpiryMillis()) != null;
+    }
+
+    /** Returns the latest deadline that may expire now. */
+    private long getExpiryMillis() {
+        long nowMillis = clock.getMillis();
+        postponement.recordClocks(context.getNanoTime(), nowMillis);
+        return nowMillis < graceEndMillis || context.mayRenewalsBeWaiting()
+                ? postponement.getExpiryMillis()
+                : nowMillis;
+    }
+
+    private @Nullable Timer findOverdueTimer(long nowMillis) {
+        while (!queue.isEmpty() && queue.first().queuedDeadlineMillis <= nowMillis) {
+            if (queue.first().deadlineMillis <= nowMillis) {
+                return queue.first();
+            }
+            enqueueTimer(queue.removeFirst());
+        }
+        return null;
+    }
+
+    /** Call only after a confirmation: a primary without a quorum must not leave expiry entries in its log. */
+    public void expireOverdueSessions() {
+        long nowMillis = getExpiryMillis();
+        while (expiringCount < MAX_EXPIRING_SESSIONS && findOverdueTimer(nowMillis) != null) {
+            List<Timer> batch = new ArrayList<>();
+            SessionList.Builder references = SessionList.newBuilder();
+            while (batch.size() < MAX_SESSIONS_PER_EXPIRY && findOverdueTimer(nowMillis) != null) {
+                Timer timer = queue.removeFirst();
+                batch.add(timer);
+                references.addSessions(toReference(timer.session));
+            }
+            if (!log.submit(LogEntry.newBuilder().setExpireSessions(references))) {
+                batch.forEach(this::enqueueTimer);
+                return;
+            }
+            batch.forEach(timer -> timer.isExpiring = true);
+            expiringCount += batch.size();
+        }
+    }
+
+    /** Logs the serving clock at growing intervals, so that a view change loses at most a fifth of its progress. */
+    public void logClockIfDue() {
+        log.submitFirstEntry();
+        if (!isMarkPending && !sessions.hasIdleSessions()) {
+            return;
+        }
+        long elapsedMillis = clock.getElapsedMillis();
+        if (elapsedMillis >= nextClockEntryElapsedMillis
+                && log.submit(LogEntry.newBuilder().setServingClockMillis(clock.getMillis()))) {
+            nextClockEntryElapsedMillis = elapsedMillis
+                    + Math.clamp(elapsedMillis / 4, MIN_CLOCK_ENTRY_INTERVAL_MILLIS, MAX_CLOCK_ENTRY_INTERVAL_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,404 @@
+package io.viewstamp.statemachine.shards;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ShardResignReason;
+import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.protocol.ShardSetSummary;
+import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.elections.Election;
+import io.viewstamp.statemachine.format.MemberSettings;
+import io.viewstamp.statemachine.format.ShardSetState;
+import io.viewstamp.statemachine.legacy.LevelOneShardSet;
+import io.viewstamp.statemachine.log.LoggedTimers;
+import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.sessions.SessionTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard set from feature level 2 on. This class admits and removes members. {@link WorkerTable} tracks the workers
+ * that they act for, {@link ShardAssignment} decides where each shard should be, {@link JoinBatch} decides when, and
+ * {@link ShardHandoffs} moves it there.
+ */
+public final class ManagedShardSet extends ShardSet {
+    private static final int MAX_FORMER_SHARD_COUNTS = 32;
+
+    final ShardHandoffs handoffs = new ShardHandoffs(this);
+    final ShardAssignment assignment =
+            new ShardAssignment(handoffs::markShard, () -> table.hasLevelThree, table.replayCost);
+    final WorkerTable workers = new WorkerTable(this);
+    final JoinBatch joins = new JoinBatch(this);
+
+    /** The counts before resizes; below feature level 3, only the first and the latest ones. */
+    final IntArrayList formerShardCounts = new IntArrayList();
+
+    /** The last member's session expired. The set then stays visible, so that its unowned shards raise an alert. */
+    boolean isAbandoned;
+
+    int heldShardCount;
+
+    /** Keeps pins and drains, and a resized set without worker records, which an eviction or a lack of budget removes early. */
+    LoggedTimers.@Nullable Timer retentionTimer;
+
+    /** By session id. */
+    private final TreeMap<Long, ShardMember> members = new TreeMap<>();
+
+    ManagedShardSet(String name, int shardCount, ShardSets table) {
+        super(name, table);
+        addElections(shardCount);
+        assignment.resize(shardCount);
+    }
+
+    /** Takes over the elections and members of {@code source}, and assigns each kept shard to its owner. */
+    static ManagedShardSet convert(LevelOneShardSet source) {
+        ManagedShardSet shardSet = new ManagedShardSet(source.name, 0, source.table);
+        shardSet.elections.addAll(source.elections);
+        shardSet.assignment.resize(source.getShardCount());
+        for (Session session : source.getSessions()) {
+            JoinShardSetRequest request = JoinShardSetRequest.newBuilder()
+                    .setShardCount(source.getShardCount())
+                    .setValue(source.getMemberValue(session))
+                    .build();
+            source.unregisterMember(session, request.getValue());
+            ShardMember member =
+                    shardSet.addMember(session, createSettings(request, session.generation, session.generation));
+            shardSet.workers.attachMember(
+                    shardSet.workers.createWorker(member.settings, Worker.Capacity.of(request), session.id), member);
+        }
+        for (Election election : shardSet.elections) {
+            election.shardSet = shardSet;
+            Shard shard = shardSet.assignment.shards.get(election.shardIndex);
+            if (election.leader != null && election.isReleaseRequested) {
+                shardSet.handoffs.startReleaseTimer(shard, shardSet.getMember(election.leader));
+            } else if (election.leader != null) {
+                shardSet.assignment.assign(shard, shardSet.getMember(election.leader).worker);
+            }
+            shardSet.handoffs.restoreCounts(shard);
+        }
+        return shardSet;
+    }
+
+    @Override
+    public int getShardCount() {
+        return assignment.getShardCount();
+    }
+
+    @Override
+    public boolean acceptsShardCount(JoinShardSetRequest request) {
+        // Below feature level 3, a client that cannot follow a resize undoes it by joining the set while it is idle.
+        return request.getShardCount() == getShardCount()
+                || (formerShardCounts.contains(request.getShardCount())
+                        && (request.getAcceptsResize() || !isReplaceable()));
+    }
+
+    @Override
+    public boolean isReplaceable() {
+        return table.hasLevelThree
+                ? !isVisible() && formerShardCounts.isEmpty() && !workers.hasOperatorSettings()
+                : isIdle();
+    }
+
+    @Override
+    public boolean isIdle() {
+        return members.isEmpty() && heldShardCount == 0 && !workers.hasReservations();
+    }
+
+    @Override
+    public boolean isVisible() {
+        return isAbandoned || !isIdle();
+    }
+
+    @Override
+    public boolean isUnused() {
+        return isIdle() && workers.getWorkers().isEmpty() && (retentionTimer == null || formerShardCounts.isEmpty());
+    }
+
+    /** Follows the end of a member or a reservation, and the drain of an absent worker. */
+    void restartRetentionTimer() {
+        if (table.hasLevelThree && members.isEmpty()) {
+            cancelRetentionTimer();
+            retentionTimer = table.timers.start(WorkerTable.RETENTION_MILLIS, this::endRetention);
+        }
+    }
+
+    void endRetention() {
+        retentionTimer = null;
+        if (!retainsOperatorSettings()) {
+            workers.getWorkers().stream()
+                    .filter(Worker::hasOperatorSettings)
+                    .toList()
+                    .forEach(workers::removeWorker);
+        }
+        markDirty();
+    }
+
+    /** Whether absent workers keep their pins and drains. Below feature level 3, that requires a member. */
+    boolean retainsOperatorSettings() {
+        return !members.isEmpty() || (table.hasLevelThree && (retentionTimer != null || workers.hasReservations()));
+    }
+
+    private void cancelRetentionTimer() {
+        table.timers.cancel(retentionTimer);
+        retentionTimer = null;
+    }
+
+    Collection<ShardMember> getMembers() {
+        return members.values();
+    }
+
+    public ShardMember getMember(Session session) {
+        return requireNonNull(members.get(session.id));
+    }
+
+    @Override
+    public ByteString getMemberValue(Session session) {
+        return getMember(session).settings.getValue();
+    }
+
+    @Override
+    public String getInstanceId(Session session) {
+        return getMember(session).settings.getInstanceId();
+    }
+
+    void join(JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
+        Worker worker = workers.findWorker(request.getInstanceId(), request.getValue());
+        if (worker != null
+                && !isFirstJoin(request)
+                && worker.requestedStartMicros != 0
+                && request.getStartMicros() == worker.requestedStartMicros) {
+            // A process whose first join was not answered does not know that its start time was raised.
+            request = request.toBuilder().setStartMicros(worker.startMicros).build();
+        }
+        long incarnation = chooseIncarnation(request, session, worker, maxIncarnation);
+        if (worker != null && isOrderedByStartTime(request, worker)) {
+            if (request.getStartMicros() < worker.startMicros) {
+                throw newReplacedException(
+                        createSettings(request, opNumber, incarnation), "start_micros=" + worker.startMicros);
+            }
+            incarnation = Math.max(incarnation, worker.getIncarnation() + 1);
+        }
+        MemberSettings settings = createSettings(request, opNumber, incarnation);
+        if (worker != null && worker.member != null) {
+            replaceMember(worker.member, settings);
+        } else if (worker != null
+                && !worker.instanceId.isEmpty()
+                && settings.getIncarnation() < worker.formerIncarnation) {
+            throw newReplacedException(settings, "incarnation=" + worker.formerIncarnation);
+        } else {
+            joins.addJoin(members.isEmpty());
+            assignment.clearOperatorMoves();
+        }
+        if (worker == null) {
+            worker = workers.createWorker(settings, Worker.Capacity.of(request), seed);
+            joins.addNewWorker(worker);
+        }
+        assignment.setCapacity(worker, Worker.Capacity.of(request));
+        worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
+        if (table.hasLevelThree && !worker.instanceId.isEmpty()) {
+            recordStartTime(worker, request);
+            worker.hasStartedElsewhere = request.getStartedElsewhere();
+        }
+        workers.inheritDrain(worker);
+        workers.attachMember(worker, addMember(session, settings));
+        workers.mergeDuplicates(worker);
+        isAbandoned = false;
+        cancelRetentionTimer();
+    }
+
+    private void recordStartTime(Worker worker, JoinShardSetRequest request) {
+        long requestedMicros = request.getStartMicros();
+        if (isFirstJoin(request) && requestedMicros != 0) {
+            // A time that the predecessor sends too identifies neither process.
+            boolean isAmbiguous =
+                    requestedMicros == worker.startMicros || requestedMicros == worker.requestedStartMicros;
+            // As with incarnations, so that both order the processes of this namespace alike.
+            worker.startMicros =
+                    Math.max(requestedMicros, table.findHighestValue(request, other -> other.startMicros) + 1);
+            worker.requestedStartMicros = isAmbiguous || worker.startMicros == requestedMicros ? 0 : requestedMicros;
+        } else if (requestedMicros != worker.startMicros) {
+            worker.startMicros = requestedMicros;
+            worker.requestedStartMicros = 0;
+        }
+    }
+
+    private static boolean isFirstJoin(JoinShardSetRequest request) {
+        return request.getIncarnation() == 0 && !request.getStartedElsewhere();
+    }
+
+    /** An incarnation shows when a process reached this namespace, which another namespace may see in the opposite order. */
+    private static boolean isOrderedByStartTime(JoinShardSetRequest request, Worker worker) {
+        return !isFirstJoin(request)
+                && (request.getStartedElsewhere() || worker.hasStartedElsewhere)
+                && request.getStartMicros() != 0
+                && worker.startMicros != 0
+                && request.getStartMicros() != worker.startMicros;
+    }
+
+    /** Always false below feature level 3, where {@link Worker#startMicros} is 0. */
+    private static boolean isSameProcess(JoinShardSetRequest request, Worker worker) {
+        return worker.startMicros != 0 && request.getStartMicros() == worker.startMicros;
+    }
+
+    private long chooseIncarnation(
+            JoinShardSetRequest request, Session session, @Nullable Worker worker, long maxIncarnation) {
+        if (request.getIncarnation() != 0) {
+            // One from an earlier group below feature level 3 may be too high, and must not outrank later first joins.
+            long repeated = Math.min(request.getIncarnation(), maxIncarnation);
+            // A process whose first join was not answered does not know that its incarnation was raised.
+            return worker != null && isSameProcess(request, worker)
+                    ? Math.max(repeated, worker.getIncarnation())
+                    : repeated;
+        }
+        if (!table.hasLevelThree) {
+            return maxIncarnation;
+        }
+        // A process that never learns the result of this join sends the session's generation in its next one.
+        long incarnation = Math.max(session.generation, worker == null ? 0 : worker.getIncarnation() + 1);
+        // The process repeats this incarnation in the other sets, where its predecessor may have a later session.
+        return request.getInstanceId().isEmpty()
+                ? incarnation
+                : Math.max(incarnation, table.findHighestValue(request, Worker::getIncarnation) + 1);
+    }
+
+    private static MemberSettings createSettings(JoinShardSetRequest request, long opNumber, long incarnation) {
+        long releaseTimeoutMillis = request.getReleaseTimeoutMillis();
+        return MemberSettings.newBuilder()
+                .setId(opNumber)
+                .setIncarnation(incarnation)
+                .setInstanceId(request.getInstanceId())
+                .setValue(request.getValue())
+                .setReleaseTimeoutMillis(
+                        releaseTimeoutMillis == 0 ? Limits.DEFAULT_RELEASE_TIMEOUT_MILLIS : releaseTimeoutMillis)
+                .build();
+    }
+
+    private void replaceMember(ShardMember predecessor, MemberSettings successor) {
+        if (successor.getIncarnation() < predecessor.settings.getIncarnation()) {
+            throw newReplacedException(successor, "session_id=" + predecessor.session.id);
+        }
+        predecessor.isReplaced = true;
+        table.effects.replacedSession = predecessor.session;
+    }
+
+    private RequestException newReplacedException(MemberSettings refused, String laterProcess) {
+        return new RequestException(
+                FailureCode.ALREADY_EXISTS,
+                "instance_id=" + refused.getInstanceId() + " of shard_set=" + name
+                        + " has been taken over by a later process with " + laterProcess);
+    }
+
+    ShardMember addMember(Session session, MemberSettings settings) {
+        ShardMember member = new ShardMember(session, settings);
+        if (members.put(session.id, member) != null) {
+            throw new IllegalStateException(
+                    "session_id=" + session.id + " is a member of shard_set=" + name + " already");
+        }
+        registerMember(session, settings.getValue());
+        return member;
+    }
+
+    void startLeaving(ShardMember member) {
+        Worker worker = member.worker;
+        if (worker != null) {
+            workers.markAbsent(worker);
+            workers.mergeDuplicates(worker);
+            assignment.clearOperatorMoves();
+        }
+    }
+
+    @Override
+    public void removeMember(Session session, boolean isExpired) {
+        ShardMember member = getMember(session);
+        isAbandoned = isExpired && members.size() == 1 && member.worker != null;
+        startLeaving(member);
+        members.remove(session.id);
+        unregisterMember(session, member.settings.getValue());
+        restartRetentionTimer();
+    }
+
+    @Override
+    public void endGrant(Election election, @Nullable ShardResignReason reason) {
+        heldShardCount += election.hold == null ? 0 : 1;
+        handoffs.endGrant(election, reason);
+    }
+
+    @Override
+    public void onHoldEnded(Election election) {
+        heldShardCount--;
+        handoffs.markShard(election.shardIndex);
+    }
+
+    @Override
+    public void onGrantsResumed() {
+        elections.forEach(election -> handoffs.markShard(election.shardIndex));
+    }
+
+    void resize(int shardCount) {
+        if (shardCount == getShardCount()) {
+            return;
+        }
+        table.budget.checkCapacity(computeAddedBytes(shardCount, 0));
+        table.elections.checkShardNames(name, elections.size(), shardCount);
+        if (!formerShardCounts.contains(getShardCount())) {
+            formerShardCounts.add(getShardCount());
+        }
+        if (!table.hasLevelThree && formerShardCounts.size() > MAX_FORMER_SHARD_COUNTS) {
+            formerShardCounts.removeInt(1);
+        }
+        addElections(shardCount);
+        assignment.clearOperatorMoves();
+        assignment.resize(shardCount);
+    }
+
+    @Override
+    public void updateGrants(long token) {
+        joins.updateAssignment();
+        handoffs.updateGrants(token);
+        // A removed shard keeps its election until it is free, so that growing again cannot give it a second owner.
+        while (elections.size() > getShardCount() && elections.getLast().isFree()) {
+            handoffs.clearPhase(assignment.shards.removeLast());
+            removeLastElection();
+        }
+    }
+
+    @Override
+    public void drop() {
+        List.copyOf(workers.getWorkers()).forEach(workers::removeWorker);
+        assignment.shards.forEach(handoffs::clearPhase);
+        joins.endBatch();
+        cancelRetentionTimer();
+        super.drop();
+    }
+
+    @Override
+    public ShardSetInfo toInfo(long revision) {
+        return ShardSetReports.createInfo(this, revision);
+    }
+
+    @Override
+    public ShardSetSummary toSummary() {
+        return ShardSetReports.createSummary(this);
+    }
+
+    @Override
+    public Supplier<ShardSetState> captureState() {
+        ByteString managedState = ShardSetCodec.encodeState(this).toByteString();
+        Supplier<ShardSetState.Builder> capturedElections = captureElections();
+        return () -> capturedElections.get().setManaged(managedState).build();
+    }
+
+    @Override
+    public void restoreState(ShardSetState state, SessionTable sessions) throws IOException {
+        ShardSetCodec.restoreState(this, state, sessions);
+    }
+}

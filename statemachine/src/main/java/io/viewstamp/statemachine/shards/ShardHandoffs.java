@@ -1,0 +1,216 @@
+package io.viewstamp.statemachine.shards;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewstamp.protocol.ShardReleaseReason;
+import io.viewstamp.protocol.ShardResignReason;
+import io.viewstamp.statemachine.elections.Election;
+import io.viewstamp.statemachine.format.ShardState;
+import java.util.Arrays;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the owners of a {@link ManagedShardSet} in line with its assignment. It never ends a grant: an owner may not
+ * have seen the release request, so a shard is granted again only after a resignation or the end of a membership.
+ */
+final class ShardHandoffs {
+    /** Lets the resignation of a client that applies its release timeout arrive first. */
+    static final long STUCK_MARGIN_MILLIS = 5000;
+
+    /** A client that gives no reasons resigns a shard once in an outage, but every second if it cannot acquire it. */
+    private static final long REPEATED_RESIGNATION_MILLIS = 5000;
+
+    /** A shard that has failed more often than this is probably the cause, and is not passed on at once. */
+    private static final int MAX_IMMEDIATE_RETRIES = 2;
+
+    private static final long MIN_RETRY_DELAY_MILLIS = 250;
+    private static final int MAX_RETRY_DELAY_DOUBLINGS = 6;
+
+    private final ManagedShardSet shardSet;
+    private final ShardSets table;
+
+    /** The shards whose owner may differ from their assignee's member. Empty between log entries. */
+    private final TreeSet<Integer> dirtyIndexes = new TreeSet<>();
+
+    ShardHandoffs(ManagedShardSet shardSet) {
+        this.shardSet = shardSet;
+        this.table = shardSet.table;
+    }
+
+    void markShard(int index) {
+        table.replayCost.chargeChange();
+        dirtyIndexes.add(index);
+    }
+
+    void markOwnedShards(ShardMember member) {
+        member.session.getOwnedShards(shardSet).forEach(election -> markShard(election.shardIndex));
+    }
+
+    void markUnsettledShards(Worker worker) {
+        Arrays.stream(worker.shards.copyUnsettledIndexes()).forEach(this::markShard);
+    }
+
+    void clearMarks() {
+        dirtyIndexes.clear();
+    }
+
+    void updateGrants(long token) {
+        for (int index : dirtyIndexes) {
+            Shard shard = shardSet.assignment.shards.get(index);
+            Election election = shardSet.elections.get(index);
+            if (election.leader == null) {
+                tryGrant(shard, election, token);
+            } else if (!election.isReleaseRequested && !isSettled(shard)) {
+                requestRelease(shard, election, shardSet.getMember(election.leader));
+            }
+            shardSet.assignment.setSettled(shard, isSettled(shard));
+        }
+        dirtyIndexes.clear();
+    }
+
+    /** Accounts for a grant or hold from a snapshot or from feature level 1. */
+    void restoreCounts(Shard shard) {
+        Election election = shardSet.elections.get(shard.index);
+        shardSet.assignment.setSettled(shard, isSettled(shard));
+        if (election.leader != null) {
+            ShardMember owner = shardSet.getMember(election.leader);
+            owner.ownedShardCount++;
+            owner.stuckShardCount += shard.phase == ShardState.Phase.STUCK ? 1 : 0;
+        } else if (election.hold != null) {
+            shardSet.heldShardCount++;
+        }
+    }
+
+    private boolean isSettled(Shard shard) {
+        Election election = shardSet.elections.get(shard.index);
+        return election.leader != null
+                && !election.isReleaseRequested
+                && shard.isAssignedTo(shardSet.getMember(election.leader).worker);
+    }
+
+    private void tryGrant(Shard shard, Election election, long token) {
+        Worker worker = shard.assignee;
+        if (worker != null
+                && worker.member != null
+                && worker.member.ownedShardCount < worker.capacity.maxShards()
+                && shard.phase != ShardState.Phase.DELAYED
+                && election.isFree()
+                && !table.elections.areGrantsSuspended()) {
+            worker.member.ownedShardCount++;
+            table.elections.grant(election, worker.member.session, worker.value, token);
+        }
+    }
+
+    private void requestRelease(Shard shard, Election election, ShardMember owner) {
+        ShardReleaseReason reason;
+        if (owner.isReplaced) {
+            reason = ShardReleaseReason.SHARD_RELEASE_REASON_REPLACED;
+        } else if (owner.worker == null) {
+            reason = ShardReleaseReason.SHARD_RELEASE_REASON_LEAVING;
+        } else if (shard.index >= shardSet.getShardCount()) {
+            reason = ShardReleaseReason.SHARD_RELEASE_REASON_REMOVED;
+        } else {
+            reason = ShardReleaseReason.SHARD_RELEASE_REASON_HANDOFF;
+        }
+        table.elections.requestRelease(election, reason);
+        startReleaseTimer(shard, owner);
+    }
+
+    void startReleaseTimer(Shard shard, ShardMember owner) {
+        enterPhase(shard, ShardState.Phase.RELEASING, owner.settings.getReleaseTimeoutMillis() + STUCK_MARGIN_MILLIS);
+    }
+
+    /** @param reason null if the owner's membership ends too */
+    void endGrant(Election election, @Nullable ShardResignReason reason) {
+        Shard shard = shardSet.assignment.shards.get(election.shardIndex);
+        ShardMember owner = shardSet.getMember(requireNonNull(election.leader));
+        boolean isUnexplained =
+                reason == ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED && !election.isReleaseRequested;
+        boolean hasFailed = reason == ShardResignReason.SHARD_RESIGN_REASON_ACQUIRE_FAILED
+                || (isUnexplained && shard.phase == ShardState.Phase.REGRANTED);
+        table.elections.endGrant(election);
+        owner.ownedShardCount--;
+        owner.stuckShardCount -= shard.phase == ShardState.Phase.STUCK ? 1 : 0;
+        owner.hasTimedOutRelease |= reason == ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT;
+        shardSet.assignment.setSettled(shard, false);
+        markShard(shard.index);
+
+        if (hasFailed) {
+            delayRetry(shard);
+        } else if (isUnexplained) {
+            enterPhase(shard, ShardState.Phase.REGRANTED, REPEATED_RESIGNATION_MILLIS);
+        } else {
+            shard.failureCount = 0;
+            clearPhase(shard);
+        }
+        if (reason != null && owner.worker != null) {
+            reassignResignedShard(shard, owner, hasFailed, reason == ShardResignReason.SHARD_RESIGN_REASON_DECLINED);
+        }
+    }
+
+    private void delayRetry(Shard shard) {
+        int doublings = Math.min(shard.failureCount++ - MAX_IMMEDIATE_RETRIES, MAX_RETRY_DELAY_DOUBLINGS);
+        if (doublings < 0) {
+            clearPhase(shard);
+        } else {
+            enterPhase(shard, ShardState.Phase.DELAYED, MIN_RETRY_DELAY_MILLIS << doublings);
+        }
+    }
+
+    private void reassignResignedShard(Shard shard, ShardMember member, boolean hasFailed, boolean isDeclined) {
+        Worker worker = requireNonNull(member.worker);
+        if (shard.isAssignedTo(worker)) {
+            if (hasFailed) {
+                shardSet.assignment.unassignAfterFailure(shard);
+            } else if (member.isStuck()) {
+                shardSet.assignment.unassignUntilReturn(shard);
+            } else if (isDeclined) {
+                shardSet.assignment.offerToOtherWorker(shard);
+            }
+        }
+        if (hasFailed) {
+            shardSet.workers.recordFailure(worker);
+        }
+        shardSet.workers.updateAvailability(worker);
+        if (member.ownedShardCount + 1 == worker.capacity.maxShards()) {
+            markUnsettledShards(worker);
+        }
+    }
+
+    void clearTimedOutRelease(ShardMember member) {
+        member.hasTimedOutRelease = false;
+        updateAvailability(member);
+    }
+
+    private void updateAvailability(ShardMember member) {
+        if (member.worker != null) {
+            shardSet.workers.updateAvailability(member.worker);
+        }
+    }
+
+    private void enterPhase(Shard shard, ShardState.Phase phase, long durationMillis) {
+        table.timers.cancel(shard.timer);
+        shard.phase = phase;
+        shard.timer = table.timers.start(durationMillis, () -> endPhase(shard));
+    }
+
+    void clearPhase(Shard shard) {
+        table.timers.cancel(shard.timer);
+        shard.phase = ShardState.Phase.NORMAL;
+        shard.timer = null;
+    }
+
+    void endPhase(Shard shard) {
+        boolean isStuck = shard.phase == ShardState.Phase.RELEASING;
+        clearPhase(shard);
+        if (isStuck) {
+            shard.phase = ShardState.Phase.STUCK;
+            ShardMember owner = shardSet.getMember(requireNonNull(shardSet.elections.get(shard.index).leader));
+            owner.stuckShardCount++;
+            updateAvailability(owner);
+        }
+        markShard(shard.index);
+        shardSet.markDirty();
+    }
+}

@@ -1,0 +1,42 @@
+package io.viewstamp.statemachine.shards;
+
+import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.statemachine.format.MemberSettings;
+import io.viewstamp.statemachine.sessions.Session;
+import org.jspecify.annotations.Nullable;
+
+/** One session's membership in a {@link ManagedShardSet}. */
+public final class ShardMember {
+    final Session session;
+
+    public final MemberSettings settings;
+
+    /** Null once the member is leaving or replaced. It then only releases what it still owns. */
+    @Nullable
+    Worker worker;
+
+    public boolean isReplaced;
+
+    /** The client has resigned a shard whose work had not stopped. */
+    boolean hasTimedOutRelease;
+
+    int ownedShardCount;
+    int stuckShardCount;
+
+    ShardMember(Session session, MemberSettings settings) {
+        this.session = session;
+        this.settings = settings;
+    }
+
+    boolean isStuck() {
+        return hasTimedOutRelease || stuckShardCount > 0;
+    }
+
+    ShardMembershipInfo toMembershipInfo() {
+        return ShardMembershipInfo.newBuilder()
+                .setMemberId(settings.getId())
+                .setIncarnation(settings.getIncarnation())
+                .setStartMicros(worker == null ? 0 : worker.startMicros)
+                .build();
+    }
+}

@@ -1,0 +1,60 @@
+package io.viewstamp.statemachine.shards;
+
+import static io.viewstamp.statemachine.serving.RequestValidator.checkBounds;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.serving.RequestValidator;
+
+/** The part of {@link RequestValidator} for shard sets. */
+public final class ShardRequestValidator {
+    private ShardRequestValidator() {}
+
+    public static void validateName(String name) {
+        // Reserves characters for the suffix that makes the name of a shard.
+        checkBounds("shard_set name length", name.length(), 1, RequestValidator.MAX_NAME_CHARS - "/65535".length());
+    }
+
+    public static void validateJoin(JoinShardSetRequest request) {
+        validateName(request.getShardSet());
+        checkCount("shard_count", request.getShardCount(), Limits.MAX_SHARD_COUNT);
+        RequestValidator.validateCandidateValue(request.getValue());
+        checkBounds("instance_id length", request.getInstanceId().length(), 0, Limits.MAX_INSTANCE_ID_CHARS);
+        checkBounds("incarnation", request.getIncarnation(), 0, Long.MAX_VALUE);
+        checkBounds("rejoin_timeout_millis", request.getRejoinTimeoutMillis(), 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+        checkBounds("release_timeout_millis", request.getReleaseTimeoutMillis(), 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
+        if (request.getRejoinTimeoutMillis() > 0 && request.getInstanceId().isEmpty()) {
+            throw new RequestException(
+                    FailureCode.INVALID_ARGUMENT,
+                    "rejoin_timeout_millis=" + request.getRejoinTimeoutMillis() + " needs an instance_id");
+        }
+        Worker.Capacity capacity = Worker.Capacity.of(request);
+        checkCount("weight", capacity.weight(), Limits.MAX_WORKER_WEIGHT);
+        checkCount("max_shards", capacity.maxShards(), Limits.MAX_SHARD_COUNT);
+    }
+
+    public static void validateOperation(ManageShardSetRequest request) {
+        validateName(request.getShardSet());
+        switch (request.getActionCase()) {
+            case RESIZE -> checkCount("shard_count", request.getResize(), Limits.MAX_SHARD_COUNT);
+            case MOVE -> validateWorkerName(request.getMove().getWorker());
+            case UNPIN -> {}
+            case DRAIN -> validateWorkerName(request.getDrain());
+            case RESUME -> validateWorkerName(request.getResume());
+            case EVICT -> validateWorkerName(request.getEvict());
+            case ACTION_NOT_SET ->
+                throw new RequestException(FailureCode.INVALID_ARGUMENT, "manage_shard_set has no known action");
+        }
+    }
+
+    private static void validateWorkerName(String name) {
+        checkBounds("worker name length", name.length(), 1, RequestValidator.MAX_CANDIDATE_VALUE_BYTES);
+    }
+
+    private static void checkCount(String name, int unsignedCount, int maxCount) {
+        checkBounds(name, Integer.toUnsignedLong(unsignedCount), 1, maxCount);
+    }
+}

@@ -1,0 +1,186 @@
+package io.viewstamp.statemachine.shards;
+
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.statemachine.elections.Election;
+import io.viewstamp.statemachine.format.ManagedSetState;
+import io.viewstamp.statemachine.format.ShardMemberState;
+import io.viewstamp.statemachine.format.ShardSetState;
+import io.viewstamp.statemachine.format.ShardState;
+import io.viewstamp.statemachine.format.WorkerState;
+import io.viewstamp.statemachine.log.LoggedTimers;
+import io.viewstamp.statemachine.serving.RequestValidator;
+import io.viewstamp.statemachine.sessions.SessionTable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a {@link ManagedShardSet} to and from its part of a snapshot. Counts and rankings are rebuilt. */
+final class ShardSetCodec {
+    private ShardSetCodec() {}
+
+    static ManagedSetState encodeState(ManagedShardSet shardSet) {
+        ManagedSetState.Builder state = ManagedSetState.newBuilder()
+                .setShardCount(shardSet.getShardCount())
+                .addAllFormerShardCounts(shardSet.formerShardCounts)
+                .setAbandoned(shardSet.isAbandoned)
+                .setJoinBatch(shardSet.joins.encodeState());
+        if (shardSet.retentionTimer != null) {
+            state.setRetentionTimer(LoggedTimers.encodeTimer(shardSet.retentionTimer));
+        }
+        shardSet.workers.getWorkers().forEach(worker -> state.addWorkers(encodeWorker(worker)));
+        shardSet.getMembers().forEach(member -> state.addMembers(encodeMember(member)));
+        shardSet.assignment.shards.forEach(shard -> state.addShards(encodeShard(shard)));
+        return state.build();
+    }
+
+    private static WorkerState.Builder encodeWorker(Worker worker) {
+        WorkerState.Builder state = WorkerState.newBuilder()
+                .setId(worker.id)
+                .setInstanceId(worker.instanceId)
+                .setValue(worker.value)
+                .setPreference(worker.preference)
+                .setWeight(worker.capacity.weight())
+                .setMaxShards(worker.capacity.maxShards())
+                .setAcceptedShardCount(worker.capacity.acceptedShardCount())
+                .setRejoinTimeoutMillis(worker.rejoinTimeoutMillis)
+                .setFormerIncarnation(worker.formerIncarnation)
+                .setStartMicros(worker.startMicros)
+                .setRequestedStartMicros(worker.requestedStartMicros)
+                .setStartedElsewhere(worker.hasStartedElsewhere)
+                .setDrained(worker.isDrained)
+                .setFailureCount(worker.failureCount)
+                .setPhase(worker.phase);
+        return worker.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(worker.timer));
+    }
+
+    private static ShardMemberState.Builder encodeMember(ShardMember member) {
+        return ShardMemberState.newBuilder()
+                .setSessionId(member.session.id)
+                .setSettings(member.settings)
+                .setWorkerId(getId(member.worker))
+                .setReplaced(member.isReplaced)
+                .setTimedOutRelease(member.hasTimedOutRelease);
+    }
+
+    private static ShardState.Builder encodeShard(Shard shard) {
+        ShardState.Builder state = ShardState.newBuilder()
+                .setAssigneeId(getId(shard.assignee))
+                .setPinnedWorkerId(getId(shard.pinnedWorker))
+                .setMovedByOperator(shard.isMovedByOperator)
+                .setFailed(shard.hasFailed)
+                .setFailureCount(shard.failureCount)
+                .setPhase(shard.phase);
+        shard.formerWorkers.forEach(worker -> state.addFormerWorkerIds(worker.id));
+        return shard.timer == null ? state : state.setTimer(LoggedTimers.encodeTimer(shard.timer));
+    }
+
+    private static long getId(@Nullable Worker worker) {
+        return worker == null ? 0 : worker.id;
+    }
+
+    /**
+     * Fills a new set that has one election for each shard of {@code state}.
+     *
+     * @throws RuntimeException if {@code state} contradicts itself
+     */
+    static void restoreState(ManagedShardSet shardSet, ShardSetState state, SessionTable sessions) throws IOException {
+        ManagedSetState managed = ManagedSetState.parseFrom(state.getManaged());
+        RequestValidator.checkBounds("election count", state.getShardsCount(), 1, Limits.MAX_SHARD_COUNT);
+        RequestValidator.checkBounds("shard_count", managed.getShardCount(), 1, state.getShardsCount());
+        shardSet.assignment.resize(managed.getShardCount());
+        shardSet.formerShardCounts.addAll(managed.getFormerShardCountsList());
+        shardSet.isAbandoned = managed.getAbandoned();
+        shardSet.retentionTimer =
+                shardSet.table.timers.restoreTimer(managed.getRetentionTimer(), shardSet::endRetention);
+        managed.getWorkersList().forEach(worker -> restoreWorker(shardSet, worker));
+        managed.getMembersList().forEach(member -> restoreMember(shardSet, member, sessions));
+        for (Shard shard : shardSet.assignment.shards) {
+            if (shard.index < shardSet.getShardCount()) {
+                restoreAssignment(shardSet, shard, managed.getShards(shard.index));
+            }
+            shardSet.table.elections.restoreShard(
+                    shardSet.elections.get(shard.index), state.getShards(shard.index), sessions);
+            restoreHandoff(shardSet, shard, managed.getShards(shard.index));
+        }
+        for (Worker worker : shardSet.workers.getWorkers()) {
+            shardSet.assignment.setAvailabilityWithoutMoves(worker, WorkerTable.computeAvailability(worker));
+        }
+        shardSet.joins.restoreState(managed.getJoinBatch());
+        shardSet.handoffs.clearMarks();
+    }
+
+    private static void restoreWorker(ManagedShardSet shardSet, WorkerState state) {
+        RequestValidator.checkBounds("worker_id", state.getId(), 1, Long.MAX_VALUE);
+        RequestValidator.checkBounds("weight", state.getWeight(), 1, Limits.MAX_WORKER_WEIGHT);
+        RequestValidator.checkBounds("max_shards", state.getMaxShards(), 1, Limits.MAX_SHARD_COUNT);
+        RequestValidator.checkBounds("accepted_shard_count", state.getAcceptedShardCount(), 1, Limits.MAX_SHARD_COUNT);
+        if (state.getPhase() == WorkerState.Phase.UNRECOGNIZED) {
+            throw new IllegalArgumentException(
+                    "phase=" + state.getPhaseValue() + " of worker_id=" + state.getId() + " is unknown");
+        }
+        Worker worker = new Worker(
+                state.getId(),
+                state.getInstanceId(),
+                state.getValue(),
+                state.getPreference(),
+                new Worker.Capacity(state.getWeight(), state.getMaxShards(), state.getAcceptedShardCount()),
+                shardSet.table.workerLoads);
+        worker.rejoinTimeoutMillis = state.getRejoinTimeoutMillis();
+        worker.formerIncarnation = state.getFormerIncarnation();
+        worker.startMicros = state.getStartMicros();
+        worker.requestedStartMicros = state.getRequestedStartMicros();
+        worker.hasStartedElsewhere = state.getStartedElsewhere();
+        worker.isDrained = state.getDrained();
+        worker.failureCount = state.getFailureCount();
+        worker.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.workers.endPhase(worker));
+        shardSet.workers.addWorker(worker);
+        shardSet.workers.setPhase(worker, state.getPhase());
+    }
+
+    private static void restoreMember(ManagedShardSet shardSet, ShardMemberState state, SessionTable sessions) {
+        ShardMember member = shardSet.addMember(sessions.getSession(state.getSessionId(), 0), state.getSettings());
+        member.isReplaced = state.getReplaced();
+        member.hasTimedOutRelease = state.getTimedOutRelease();
+        if (state.getWorkerId() != 0) {
+            Worker worker = shardSet.workers.getWorker(state.getWorkerId());
+            if (worker.member != null) {
+                throw new IllegalArgumentException("worker_id=" + worker.id + " has two members");
+            }
+            shardSet.workers.linkMember(worker, member);
+        }
+    }
+
+    private static void restoreAssignment(ManagedShardSet shardSet, Shard shard, ShardState state) {
+        ShardAssignment assignment = shardSet.assignment;
+        if (state.getAssigneeId() != 0) {
+            assignment.assign(shard, shardSet.workers.getWorker(state.getAssigneeId()));
+        } else if (state.getFailed()) {
+            assignment.unassignAfterFailure(shard);
+        }
+        if (state.getPinnedWorkerId() != 0) {
+            assignment.setPinnedWorker(shard, shardSet.workers.getWorker(state.getPinnedWorkerId()));
+        }
+        if (state.getFormerWorkerIdsCount() > 0) {
+            assignment.setFormerWorkers(
+                    shard,
+                    state.getFormerWorkerIdsList().stream()
+                            .map(shardSet.workers::getWorker)
+                            .toList());
+        }
+        if (state.getMovedByOperator()) {
+            assignment.markMovedByOperator(shard);
+        }
+    }
+
+    private static void restoreHandoff(ManagedShardSet shardSet, Shard shard, ShardState state) {
+        Election election = shardSet.elections.get(shard.index);
+        shard.phase = state.getPhase();
+        boolean isReleasing = shard.phase == ShardState.Phase.RELEASING || shard.phase == ShardState.Phase.STUCK;
+        if (shard.phase == ShardState.Phase.UNRECOGNIZED || isReleasing != election.isReleaseRequested) {
+            throw new IllegalArgumentException("phase=" + shard.phase + " of election=" + election.name
+                    + " contradicts release_requested=" + election.isReleaseRequested);
+        }
+        shard.failureCount = state.getFailureCount();
+        shard.timer = shardSet.table.timers.restoreTimer(state.getTimer(), () -> shardSet.handoffs.endPhase(shard));
+        shardSet.handoffs.restoreCounts(shard);
+    }
+}

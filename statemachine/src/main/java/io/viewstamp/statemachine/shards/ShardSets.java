@@ -1,0 +1,305 @@
+package io.viewstamp.statemachine.shards;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.protocol.ShardSetSummary;
+import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.elections.ElectionBudget;
+import io.viewstamp.statemachine.elections.Elections;
+import io.viewstamp.statemachine.format.ShardSetState;
+import io.viewstamp.statemachine.format.SnapshotHeader;
+import io.viewstamp.statemachine.legacy.LevelOneShardSet;
+import io.viewstamp.statemachine.log.LoggedTimers;
+import io.viewstamp.statemachine.namespace.Effects;
+import io.viewstamp.statemachine.sessions.Incarnations;
+import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.sessions.SessionTable;
+import io.viewstamp.statemachine.work.ReplayCost;
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The shard sets of a namespace: their creation and removal, and what they have in common. */
+public final class ShardSets {
+    final Effects effects;
+    public final Elections elections;
+    final ElectionBudget budget;
+    final ReplayCost replayCost;
+    public final LoggedTimers timers = new LoggedTimers(this::needsTimerProgress);
+    final WorkerLoads workerLoads = new WorkerLoads();
+    public final Incarnations incarnations = new Incarnations();
+
+    /** Below feature level 3, entries must execute as in release 0.2.0, with its mistakes. */
+    public boolean hasLevelThree;
+
+    private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
+
+    /** By name, because the assignment of one set depends on those of the others. */
+    private final TreeMap<String, ShardSet> dirtyShardSets = new TreeMap<>();
+
+    private boolean isManaged;
+
+    public ShardSets(Effects effects, Elections elections) {
+        this.effects = effects;
+        this.elections = elections;
+        this.budget = elections.budget;
+        this.replayCost = elections.replayCost;
+    }
+
+    /** Includes the sets that are not visible. */
+    public int getShardSetCount() {
+        return shardSets.size();
+    }
+
+    /** Returns the highest {@code property} of the workers with the instance id of {@code request} in all sets, or 0. */
+    long findHighestValue(JoinShardSetRequest request, ToLongFunction<Worker> property) {
+        replayCost.chargeScan(shardSets.size());
+        long highestValue = 0;
+        for (ShardSet shardSet : shardSets.values()) {
+            Worker worker = shardSet instanceof ManagedShardSet managedSet
+                    ? managedSet.workers.findWorker(request.getInstanceId(), request.getValue())
+                    : null;
+            if (worker != null) {
+                highestValue = Math.max(highestValue, property.applyAsLong(worker));
+            }
+        }
+        return highestValue;
+    }
+
+    List<ShardSet> getVisibleShardSets() {
+        return shardSets.values().stream().filter(ShardSet::isVisible).toList();
+    }
+
+    public @Nullable ShardSet findShardSet(String name) {
+        ShardSet shardSet = shardSets.get(name);
+        return shardSet != null && shardSet.isVisible() ? shardSet : null;
+    }
+
+    /** As {@link #findShardSet}, but includes an unlisted set that {@link #manage} accepts. */
+    public @Nullable ShardSet findManageableSet(String name) {
+        ShardSet shardSet = shardSets.get(name);
+        return shardSet != null && !shardSet.isReplaceable() ? shardSet : findShardSet(name);
+    }
+
+    /** As {@link #findShardSet}, but includes an unlisted set that {@link #join} reuses for {@code request}. */
+    public @Nullable ShardSet findJoinTarget(JoinShardSetRequest request) {
+        ShardSet shardSet = shardSets.get(request.getShardSet());
+        return shardSet != null && shardSet.acceptsShardCount(request) ? shardSet : findShardSet(request.getShardSet());
+    }
+
+    public ShardSet getShardSet(String name) {
+        ShardSet shardSet = findShardSet(name);
+        if (shardSet == null) {
+            throw new RequestException(FailureCode.NOT_FOUND, "shard_set=" + name + " has no members");
+        }
+        return shardSet;
+    }
+
+    public List<String> getNames() {
+        return getVisibleShardSets().stream().map(shardSet -> shardSet.name).toList();
+    }
+
+    public List<ShardSetSummary> getSummaries() {
+        return getVisibleShardSets().stream().map(ShardSet::toSummary).toList();
+    }
+
+    public ShardSetSummary computeTotals() {
+        ShardSetSummary.Builder totals = ShardSetSummary.newBuilder();
+        for (ShardSetSummary summary : getSummaries()) {
+            totals.setShardCount(totals.getShardCount() + summary.getShardCount())
+                    .setMemberCount(totals.getMemberCount() + summary.getMemberCount())
+                    .setUnownedShardCount(totals.getUnownedShardCount() + summary.getUnownedShardCount())
+                    .setReservedShardCount(totals.getReservedShardCount() + summary.getReservedShardCount())
+                    .setReleasingShardCount(totals.getReleasingShardCount() + summary.getReleasingShardCount())
+                    .setStuckShardCount(totals.getStuckShardCount() + summary.getStuckShardCount())
+                    .setStuckMemberCount(totals.getStuckMemberCount() + summary.getStuckMemberCount());
+        }
+        return totals.build();
+    }
+
+    /** Switches to the behaviour of feature level 2. Every grant and release request stays as it is. */
+    public void enableManagedSets() {
+        isManaged = true;
+        for (ShardSet shardSet : List.copyOf(shardSets.values())) {
+            if (shardSet instanceof LevelOneShardSet levelOneSet) {
+                ManagedShardSet converted = ManagedShardSet.convert(levelOneSet);
+                shardSets.put(converted.name, converted);
+                markDirty(converted);
+            }
+        }
+    }
+
+    /**
+     * Returns the membership, or null below feature level 2.
+     *
+     * @param maxIncarnation the join's number among the {@link Incarnations}
+     * @param seed differs between namespaces, so that their sets prefer different workers
+     */
+    public @Nullable ShardMembershipInfo join(
+            JoinShardSetRequest request, Session session, long opNumber, long maxIncarnation, long seed) {
+        Elections.checkCandidateTtl(session);
+        ShardSet shardSet = shardSets.get(request.getShardSet());
+        if (shardSet == null || !shardSet.acceptsShardCount(request)) {
+            shardSet = replaceShardSet(shardSet, request);
+        }
+        if (!session.shardSets.containsKey(shardSet.name)) {
+            budget.checkCapacity(getMemberBytes(request)
+                    + shardSet.computeAddedBytes(
+                            shardSet.elections.size(), request.getValue().size()));
+            if (shardSet instanceof ManagedShardSet managedSet) {
+                managedSet.join(request, session, opNumber, maxIncarnation, seed);
+            } else {
+                ((LevelOneShardSet) shardSet).addMember(session, request.getValue());
+            }
+            markDirty(shardSet);
+        }
+        return shardSet instanceof ManagedShardSet managedSet
+                ? managedSet.getMember(session).toMembershipInfo()
+                : null;
+    }
+
+    private long getMemberBytes(JoinShardSetRequest request) {
+        return ElectionBudget.getEntryBytes(request.getShardSet(), request.getValue())
+                + (isManaged ? ElectionBudget.getEntryBytes(request.getInstanceId(), request.getValue()) : 0);
+    }
+
+    /** Creates the set for a join that is then certain to succeed. */
+    private ShardSet replaceShardSet(@Nullable ShardSet former, JoinShardSetRequest request) {
+        String name = request.getShardSet();
+        if (former != null && !former.isReplaceable()) {
+            throw new RequestException(
+                    FailureCode.INVALID_ARGUMENT,
+                    "shard_count=" + request.getShardCount() + " differs from the " + former.getShardCount()
+                            + " shards of shard_set=" + name);
+        }
+        budget.checkCapacity(getMemberBytes(request)
+                + request.getShardCount() * ElectionBudget.getEntryBytes(name, request.getValue())
+                + (former == null ? 0 : former.computeAddedBytes(0, 0)));
+        elections.checkShardNames(name, 0, request.getShardCount());
+        if (former != null) {
+            former.drop();
+        }
+        return addShardSet(name, request.getShardCount());
+    }
+
+    private ShardSet addShardSet(String name, int shardCount) {
+        ShardSet shardSet =
+                isManaged ? new ManagedShardSet(name, shardCount, this) : new LevelOneShardSet(name, shardCount, this);
+        shardSets.put(name, shardSet);
+        return shardSet;
+    }
+
+    void removeShardSet(ShardSet shardSet) {
+        shardSets.remove(shardSet.name);
+        dirtyShardSets.remove(shardSet.name);
+        effects.changedShardSets.add(shardSet.name);
+    }
+
+    public void startLeaving(String name, Session session) {
+        if (session.shardSets.get(name) instanceof ManagedShardSet shardSet) {
+            shardSet.startLeaving(shardSet.getMember(session));
+            markDirty(shardSet);
+        }
+    }
+
+    public void clearStuckMember(String name, Session session) {
+        if (session.shardSets.get(name) instanceof ManagedShardSet shardSet) {
+            shardSet.handoffs.clearTimedOutRelease(shardSet.getMember(session));
+            markDirty(shardSet);
+        }
+    }
+
+    public void leave(String name, Session session) {
+        ShardSet shardSet = session.shardSets.get(name);
+        if (shardSet != null) {
+            removeMember(shardSet, session, false);
+        }
+    }
+
+    /** Ends the memberships of a session, with their grants. */
+    public void removeSession(Session session, boolean isExpired) {
+        List.copyOf(session.shardSets.values()).forEach(shardSet -> removeMember(shardSet, session, isExpired));
+    }
+
+    private void removeMember(ShardSet shardSet, Session session, boolean isExpired) {
+        session.getOwnedShards(shardSet).forEach(election -> shardSet.endGrant(election, null));
+        shardSet.removeMember(session, isExpired);
+        markDirty(shardSet);
+    }
+
+    /** Executes an operator's command, and returns the sessions that the caller must revoke. */
+    public List<Session> manage(ManageShardSetRequest request) {
+        // An unlisted set that refuses other counts must still accept a resize.
+        ManagedShardSet shardSet =
+                shardSets.get(request.getShardSet()) instanceof ManagedShardSet kept && !kept.isReplaceable()
+                        ? kept
+                        : (ManagedShardSet) getShardSet(request.getShardSet());
+        List<Session> evictedSessions = new ShardSetOperations(shardSet).execute(request);
+        markDirty(shardSet);
+        return evictedSessions;
+    }
+
+    /** Only a reservation leaves shards unowned for longer if its timer starts again. */
+    private boolean needsTimerProgress() {
+        return hasLevelThree
+                && shardSets.values().stream()
+                        .anyMatch(shardSet -> ((ManagedShardSet) shardSet).workers.hasReservations());
+    }
+
+    public void onGrantsResumed() {
+        shardSets.values().forEach(ShardSet::onGrantsResumed);
+        dirtyShardSets.putAll(shardSets);
+    }
+
+    void markDirty(ShardSet shardSet) {
+        dirtyShardSets.put(shardSet.name, shardSet);
+    }
+
+    /** Makes every grant and release request that the preceding changes allow, and drops unused sets. */
+    public void updateGrants(long token) {
+        if (!dirtyShardSets.isEmpty() && isManaged && budget.isHalfUsed()) {
+            // The memory of former workers only saves moves, so it must not keep others from joining.
+            shardSets.values().forEach(shardSet -> ((ManagedShardSet) shardSet).workers.freeBudget());
+            replayCost.chargeScan(shardSets.size());
+        }
+        while (!dirtyShardSets.isEmpty()) {
+            ShardSet shardSet = dirtyShardSets.pollFirstEntry().getValue();
+            if (shardSet.isUnused()) {
+                shardSet.drop();
+            } else {
+                shardSet.updateGrants(token);
+                effects.changedShardSets.add(shardSet.name);
+            }
+        }
+    }
+
+    /** Copies what may change, and returns the task that encodes the copy on any thread. */
+    public Consumer<SnapshotHeader.Builder> captureState() {
+        long lastTimerId = timers.lastId;
+        long lastIncarnation = incarnations.lastNumber;
+        List<Supplier<ShardSetState>> captured =
+                shardSets.values().stream().map(ShardSet::captureState).toList();
+        return header -> {
+            header.setLastTimerId(lastTimerId).setLastIncarnation(lastIncarnation);
+            captured.forEach(shardSet -> header.addShardSets(shardSet.get().toByteString()));
+        };
+    }
+
+    /** Follows the restoration of the holds and, at feature level 2, {@link #enableManagedSets}. */
+    public void restoreState(SnapshotHeader header, SessionTable sessions) throws IOException {
+        timers.lastId = header.getLastTimerId();
+        incarnations.lastNumber = header.getLastIncarnation();
+        for (ByteString encoded : header.getShardSetsList()) {
+            ShardSetState state = ShardSetState.parseFrom(encoded);
+            addShardSet(state.getName(), state.getShardsCount()).restoreState(state, sessions);
+            effects.clear();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.viewstamp.statemachine.shards;
+
+import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.statemachine.format.WorkerState;
+import io.viewstamp.statemachine.log.LoggedTimers;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard set assigns shards to. It outlives the processes and sessions that act for it as its members. */
+final class Worker {
+    /** What the assignment may do with a worker. Of the first three, an earlier one is preferred as a receiver. */
+    enum Availability {
+        AVAILABLE,
+        /** Receives only shards for which no available worker has room. */
+        PROBATION,
+        /** As {@link #PROBATION}, except for shards whose last grant failed. */
+        BACKING_OFF,
+        /** Keeps the shards that it owns, and receives none. */
+        STUCK,
+        /** Keeps its shards although it is absent. */
+        RESERVED,
+        /** Has no shards. */
+        UNAVAILABLE;
+
+        boolean isAtLeast(Availability other) {
+            return compareTo(other) <= 0;
+        }
+    }
+
+    /** @param acceptedShardCount the worker accepts only indexes below this */
+    record Capacity(int weight, int maxShards, int acceptedShardCount) {
+        static Capacity of(JoinShardSetRequest request) {
+            return new Capacity(
+                    request.hasWeight() ? request.getWeight() : 1,
+                    request.hasMaxShards() ? request.getMaxShards() : Limits.MAX_SHARD_COUNT,
+                    request.getAcceptsResize() ? Limits.MAX_SHARD_COUNT : request.getShardCount());
+        }
+    }
+
+    /** Unique in the set. */
+    final long id;
+
+    /** Empty if the worker has none. */
+    final String instanceId;
+
+    /** The instance id or, without one, the value. */
+    final ByteString key;
+
+    /** Breaks ties: the lower number gets the shard. Pseudorandom, and different in each set. */
+    final long preference;
+
+    final WorkerLoads.Total total;
+
+    // ShardAssignment changes these.
+
+    Capacity capacity;
+    Availability availability = Availability.UNAVAILABLE;
+    final AssignedShards shards = new AssignedShards();
+    final IntRBTreeSet pinnedShards = new IntRBTreeSet();
+
+    /** The shards that have this worker among their {@link Shard#formerWorkers}. */
+    final IntRBTreeSet formerShards = new IntRBTreeSet();
+
+    // WorkerTable changes these.
+
+    /** Null while the worker is absent. */
+    @Nullable
+    ShardMember member;
+
+    /** That of its present or last member. */
+    ByteString value;
+
+    /** That of its last former member; 0 below feature level 3. */
+    long formerIncarnation;
+
+    /** When the process of its present or last member first joined a set; 0 if unknown. */
+    long startMicros;
+
+    /** The time that this process sent in its first join, if {@link #startMicros} was raised above it; otherwise 0. */
+    long requestedStartMicros;
+
+    /** True if that set is in another namespace. */
+    boolean hasStartedElsewhere;
+
+    long rejoinTimeoutMillis;
+    boolean isDrained;
+    int failureCount;
+    WorkerState.Phase phase = WorkerState.Phase.HEALTHY;
+
+    /** Ends the phase. */
+    LoggedTimers.@Nullable Timer timer;
+
+    Worker(long id, String instanceId, ByteString value, long preference, Capacity capacity, WorkerLoads loads) {
+        this.id = id;
+        this.instanceId = instanceId;
+        this.key = toKey(instanceId, value);
+        this.value = value;
+        this.preference = preference;
+        this.capacity = capacity;
+        this.total = loads.addWorker(key);
+    }
+
+    static ByteString toKey(String instanceId, ByteString value) {
+        return instanceId.isEmpty() ? value : ByteString.copyFromUtf8(instanceId);
+    }
+
+    long getIncarnation() {
+        return member == null ? formerIncarnation : member.settings.getIncarnation();
+    }
+
+    int getLoad() {
+        return shards.getCount();
+    }
+
+    int getLoadInOtherSets() {
+        return total.shardCount - getLoad();
+    }
+
+    boolean hasRoom() {
+        return getLoad() < capacity.maxShards();
+    }
+
+    boolean accepts(Shard shard) {
+        return shard.index < capacity.acceptedShardCount();
+    }
+
+    boolean hasOperatorSettings() {
+        return isDrained || !pinnedShards.isEmpty();
+    }
+}

@@ -1,0 +1,177 @@
+package io.viewstamp.statemachine.watch;
+
+import io.viewstamp.protocol.Grant;
+import io.viewstamp.protocol.GrantsUpdate;
+import io.viewstamp.protocol.LeaderInfo;
+import io.viewstamp.protocol.ReplacedMembership;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.elections.Election;
+import io.viewstamp.statemachine.namespace.Effects;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.shards.ManagedShardSet;
+import io.viewstamp.statemachine.shards.ShardSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of an election's leader and of a session's grants. One that was behind resumes with the latest state. */
+final class ElectionStreams {
+    /** A node closes a connection whose frame holds most of its send buffers for long. */
+    private static final int GRANT_PAGE_BYTES = 1 << 20;
+
+    private final NamespaceState state;
+    private final Subscriptions<String, LeaderStream> leaderStreams = new Subscriptions<>();
+    private final Subscriptions<Long, GrantStream> grantStreams = new Subscriptions<>();
+
+    ElectionStreams(NamespaceState state) {
+        this.state = state;
+    }
+
+    ResponseStream createLeaderStream(Request request, Caller caller) {
+        return new LeaderStream(request, caller);
+    }
+
+    ResponseStream createGrantStream(Request request, Caller caller) {
+        return new GrantStream(request, caller);
+    }
+
+    List<ResponseStream> getGrantStreams(Session session) {
+        return new ArrayList<>(grantStreams.getStreams(session.id));
+    }
+
+    void publishChanges(Effects effects) {
+        long revision = state.keys.getRevision();
+        Map<Long, GrantsUpdate.Builder> updates = new LinkedHashMap<>();
+        Session replacedSession = effects.replacedSession;
+        if (replacedSession != null) {
+            updates.put(replacedSession.id, listReplacedMemberships(replacedSession));
+        }
+        for (Election election : effects.changedElections) {
+            for (LeaderStream stream : leaderStreams.getStreams(election.name)) {
+                if (stream.checkReady()) {
+                    stream.sendLeader();
+                }
+            }
+            if (election.leader != null) {
+                updates.computeIfAbsent(
+                                election.leader.id,
+                                _ -> GrantsUpdate.newBuilder().setRevision(revision))
+                        .addGrants(election.toGrant());
+            }
+        }
+        updates.forEach((sessionId, update) -> {
+            for (GrantStream stream : grantStreams.getStreams(sessionId)) {
+                if (stream.checkReady()) {
+                    stream.send(Response.newBuilder().setWatchGrants(update));
+                } else {
+                    stream.hasMissedChange = true;
+                }
+            }
+        });
+    }
+
+    private GrantsUpdate.Builder listReplacedMemberships(Session session) {
+        GrantsUpdate.Builder update = GrantsUpdate.newBuilder().setRevision(state.keys.getRevision());
+        for (ShardSet shardSet : session.shardSets.values()) {
+            if (shardSet instanceof ManagedShardSet managedSet && managedSet.getMember(session).isReplaced) {
+                update.addReplacedMemberships(ReplacedMembership.newBuilder()
+                        .setShardSet(shardSet.name)
+                        .setMemberId(managedSet.getMember(session).settings.getId()));
+            }
+        }
+        return update;
+    }
+
+    private final class LeaderStream extends ResponseStream {
+        private final String election;
+        private @Nullable LeaderInfo lastInfo;
+
+        LeaderStream(Request request, Caller caller) {
+            super(caller, request.getId());
+            this.election = request.getObserveLeader().getElection();
+        }
+
+        @Override
+        void start() {
+            leaderStreams.add(election, this);
+            sendLeader();
+        }
+
+        @Override
+        void stop() {
+            leaderStreams.remove(election, this);
+        }
+
+        @Override
+        void catchUp() {
+            isBehind = false;
+            sendLeader();
+        }
+
+        void sendLeader() {
+            LeaderInfo info = state.elections.getLeaderInfo(election, state.keys.getRevision());
+            if (lastInfo == null
+                    || lastInfo.getToken() != info.getToken()
+                    || !lastInfo.getValue().equals(info.getValue())) {
+                lastInfo = info;
+                send(Response.newBuilder().setLeader(info));
+            }
+        }
+    }
+
+    private final class GrantStream extends ResponseStream {
+        private final SessionRef reference;
+
+        /** The first election of the next page; empty unless a list of the grants is incomplete. */
+        private String nextElection = "";
+
+        /** A grant has changed since the first page, so the list must be sent again after its last. */
+        private boolean hasMissedChange;
+
+        GrantStream(Request request, Caller caller) {
+            super(caller, request.getId());
+            this.reference = request.getWatchGrants().getSession();
+        }
+
+        @Override
+        void start() {
+            catchUp();
+            grantStreams.add(reference.getSessionId(), this);
+        }
+
+        @Override
+        void stop() {
+            grantStreams.remove(reference.getSessionId(), this);
+        }
+
+        @Override
+        void catchUp() {
+            Session session = state.sessions.getSession(reference);
+            GrantsUpdate.Builder update = listReplacedMemberships(session);
+            hasMissedChange &= !nextElection.isEmpty();
+            Iterable<Election> remaining =
+                    session.elections.tailMap(nextElection).values();
+            nextElection = "";
+            int pageBytes = 0;
+            for (Election election : remaining) {
+                if (pageBytes >= GRANT_PAGE_BYTES) {
+                    nextElection = election.name;
+                    break;
+                }
+                if (election.isLedBy(session)) {
+                    Grant grant = election.toGrant();
+                    update.addGrants(grant);
+                    pageBytes += grant.getSerializedSize();
+                }
+            }
+            isBehind = !nextElection.isEmpty() || hasMissedChange;
+            send(Response.newBuilder().setWatchGrants(update));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.viewstamp.statemachine.shards;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.ShardResignReason;
+import io.viewstamp.protocol.ShardSetInfo;
+import io.viewstamp.statemachine.TestFleet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Workers that cannot start or stop their work. */
+class ShardWorkerFaultTest {
+    private final TestFleet fleet = new TestFleet(12);
+
+    @Test
+    void unansweredReleaseIsReportedButNeverForced() {
+        TestFleet.Member stuck = fleet.start(1, id -> fleet.createJoin(id).setReleaseTimeoutMillis(2000))
+                .getFirst();
+        stuck.ignoresReleaseRequests = true;
+        TestFleet.Member other = fleet.join(fleet.createJoin("other"));
+        fleet.runFor(2000 + ShardHandoffs.STUCK_MARGIN_MILLIS);
+        assertThat(fleet.getTotals().getStuckShardCount()).isZero();
+        fleet.runFor(60_000);
+        assertThat(fleet.getLoads()).containsExactly(12, 0);
+        assertThat(fleet.getTotals().getStuckShardCount()).isEqualTo(6);
+        assertThat(stuck.getMemberInfo().getState()).isEqualTo(ShardSetInfo.Member.State.STUCK);
+
+        fleet.manage(request -> request.setResize(20));
+        assertThat(fleet.getLoads()).containsExactly(12, 8);
+        other.close();
+        assertThat(fleet.getLoads()).containsExactly(12);
+        stuck.resumeReleases();
+        assertThat(fleet.getLoads()).containsExactly(20);
+        assertThat(fleet.getTotals().getStuckMemberCount()).isZero();
+    }
+
+    @Test
+    void memberWhoseReleaseTimedOutKeepsItsShardsAndGetsNoMore() {
+        List<TestFleet.Member> members = fleet.start(3);
+        TestFleet.Member stuck = members.getFirst();
+        stuck.resignShard(stuck.getShards().getFirst(), ShardResignReason.SHARD_RESIGN_REASON_RELEASE_TIMED_OUT);
+        members.getLast().close();
+        fleet.runFor(60_000);
+        assertThat(fleet.getLoads()).containsExactly(3, 9);
+        assertThat(fleet.getTotals().getStuckMemberCount()).isEqualTo(1);
+        stuck.clearStuckState();
+        fleet.runReactions();
+        assertThat(fleet.getLoads()).containsExactly(6, 6);
+    }
+
+    @Test
+    void failingWorkerIsTriedWithOneShardAtGrowingIntervals() {
+        fleet.start(2);
+        TestFleet.Member failing = fleet.join(fleet.createJoin("failing"));
+        failing.failsToAcquire = _ -> true;
+        fleet.runFor(200_000);
+        assertThat(fleet.getLoads()).containsExactly(6, 6, 0);
+        assertThat(failing.getMemberInfo().getState()).isEqualTo(ShardSetInfo.Member.State.BACKING_OFF);
+        long startMillis = failing.grantTimesMillis.getFirst();
+        assertThat(failing.grantTimesMillis.stream().map(millis -> (millis - startMillis) / 1000))
+                .containsExactly(0L, 0L, 0L, 0L, 1L, 3L, 7L, 15L, 31L, 63L, 127L, 191L);
+
+        failing.failsToAcquire = _ -> false;
+        fleet.runFor(128_000);
+        assertThat(fleet.getLoads()).containsExactly(4, 4, 4);
+    }
+
+    @Test
+    void loneWorkerRetriesAfterItsBackoff() {
+        TestFleet.Member member = fleet.join(fleet.createJoin("w0"));
+        member.failsToAcquire = shard -> shard < 5;
+        fleet.runFor(1000);
+        assertThat(fleet.grantCount).isEqualTo(12);
+        assertThat(fleet.getTotals().getUnownedShardCount()).isEqualTo(5);
+        member.failsToAcquire = _ -> false;
+        fleet.runFor(200);
+        assertThat(fleet.getLoads()).containsExactly(12);
+    }
+
+    @Test
+    void shardThatFailsEverywhereDoesNotStrandOthers() {
+        List<TestFleet.Member> members = fleet.start(3);
+        members.forEach(member -> member.failsToAcquire = shard -> shard == 12);
+        fleet.manage(request -> request.setResize(13));
+        fleet.runFor(100_000);
+        members.getFirst().close();
+        fleet.runReactions();
+        assertThat(fleet.getOwners()).hasSize(12);
+    }
+
+    @Test
+    void shardThatFailsEverywhereIsRetriedAtGrowingIntervals() {
+        fleet.start(200).forEach(member -> member.failsToAcquire = shard -> shard == 12);
+        fleet.manage(request -> request.setResize(13));
+        fleet.runFor(60_000);
+        assertThat(fleet.grantCount - 12).isBetween(5, 15);
+    }
+
+    @Test
+    void repeatedResignationWithoutAReasonCountsAsAFailure() {
+        TestFleet.Member member = fleet.start(2, fleet::createPlainJoin).getFirst();
+        int shard = member.getShards().getFirst();
+        for (long intervalMillis : List.of(6000L, 1000L)) {
+            member.resignShard(shard, ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED);
+            assertThat(fleet.getOwners()).containsEntry(shard, "w0");
+            fleet.runFor(intervalMillis);
+        }
+        member.resignShard(shard, ShardResignReason.SHARD_RESIGN_REASON_UNSPECIFIED);
+        assertThat(fleet.getOwners()).containsEntry(shard, "w1");
+    }
+
+    @Test
+    void declinedShardGoesToASpareWorker() {
+        TestFleet.Member owner = fleet.start(13).stream()
+                .filter(member -> member.grants.containsKey(0))
+                .findFirst()
+                .orElseThrow();
+        assertThat(fleet.countGrants(() -> owner.resignShard(0, ShardResignReason.SHARD_RESIGN_REASON_DECLINED)))
+                .isEqualTo(1);
+        assertThat(owner.getShards()).isEmpty();
+    }
+}

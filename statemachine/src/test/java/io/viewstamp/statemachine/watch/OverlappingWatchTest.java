@@ -1,0 +1,67 @@
+package io.viewstamp.statemachine.watch;
+
+import static io.viewstamp.statemachine.Requests.delete;
+import static io.viewstamp.statemachine.Requests.put;
+import static io.viewstamp.statemachine.Requests.watch;
+import static io.viewstamp.statemachine.Requests.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.protocol.Event;
+import io.viewstamp.statemachine.TestCaller;
+import io.viewstamp.statemachine.TestGroup;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many watches of the same keys, each with its own range. */
+class OverlappingWatchTest {
+    private static final int KEY_COUNT = 500;
+
+    private final TestGroup group = TestGroup.createActive();
+
+    private List<TestCaller> createKeysAndWatches(int watchCount) {
+        for (int index = 0; index < KEY_COUNT; index++) {
+            group.execute(put("k" + index, ""));
+        }
+        return IntStream.range(0, watchCount)
+                .mapToObj(index -> group.openStream(watch("a" + index, "l", 0)))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 2_000})
+    void watchesShareTheObjectsOfTheirEvents(int watchCount) {
+        List<TestCaller> watchers = createKeysAndWatches(watchCount);
+
+        group.execute(delete("k", "l"));
+        group.execute(put("key", "later"));
+
+        Set<Event> distinctEvents = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (TestCaller watcher : watchers) {
+            assertThat(watcher.getEvents())
+                    .hasSize(KEY_COUNT + 1)
+                    .isEqualTo(watchers.getFirst().getEvents());
+            distinctEvents.addAll(watcher.getEvents());
+        }
+        assertThat(distinctEvents.size()).isLessThanOrEqualTo(watchCount / 10 * (KEY_COUNT + 1));
+    }
+
+    @Test
+    void millionEventsOfOneRevisionAreNotCollectedAtOnce() {
+        List<TestCaller> watchers = createKeysAndWatches(2_000);
+        watchers.forEach(watcher -> watcher.onSend = () -> group.nowMillis++);
+
+        group.send(write(delete("k", "l")));
+        group.applyEntries();
+
+        assertThat(watchers.stream()
+                        .filter(watcher -> watcher.responses.size() > 1)
+                        .count())
+                .isBetween(1L, 500L);
+    }
+}
