@@ -5,30 +5,72 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.server.Server;
 import io.viewstamp.testkit.cluster.FileTrees;
 import io.viewstamp.testkit.cluster.PortAllocator;
+import io.viewstamp.testkit.release.ReleaseFixtures;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Opens what each release stored: the data directory of a one-node cluster, with a checkpoint and a log after it, and
- * a backup. The files in src/test/resources/releases must never be regenerated.
- */
+/** Starts a node on the data directory that each release stored, with checkpoints and logs, and restores its backup. */
 class ReleaseFixtureTest {
     @TempDir
     Path directory;
 
+    /** queries.txt has commands that list keys, leaders and shard owners, each followed by its output on the release. */
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0")
-    void opensTheDataDirectoryAndBackupOfRelease(String version) throws Exception {
-        Path fixtures = Path.of("src/test/resources/releases", version).toAbsolutePath();
-        extractArchive(fixtures.resolve("data.zip"));
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    void nodeAnswersAsTheReleaseDid(String version) throws IOException {
+        String expectedTranscript = Files.readString(ReleaseFixtures.getFile(version, "queries.txt"));
+        runNode(ReleaseFixtures.getFile(version, "node.zip"), cli -> {
+            StringBuilder transcript = new StringBuilder();
+            expectedTranscript
+                    .lines()
+                    .filter(line -> line.startsWith("$ "))
+                    .forEach(line -> transcript.append(
+                            line + "\n" + cli.run(line.substring(2)).getText() + "\n"));
+            assertThat(transcript.toString()).isEqualTo(expectedTranscript);
+            assertThat(cli.run("namespace list").getText())
+                    .contains("default", "restored")
+                    .doesNotContain("deleted");
+
+            cli.run("restore " + ReleaseFixtures.getFile(version, "node.backup") + " -n copy")
+                    .getText();
+            assertThat(cli.run("list --json -n copy").getJson().get("entries"))
+                    .hasSize(7)
+                    .isEqualTo(cli.run("list --json -n restored").getJson().get("entries"));
+            for (String namespace : List.of("default", "restored", "copy")) {
+                assertThat(Long.parseLong(
+                                cli.run("put new value -n " + namespace).getText()))
+                        .isGreaterThan(60);
+            }
+            cli.run("namespace create deleted").getText();
+        });
+    }
+
+    @Test
+    void opensTheSmallDataDirectoryAndBackupOfTheFirstRelease() throws IOException {
+        runNode(ReleaseFixtures.getFile("0.1.0", "data.zip"), cli -> {
+            cli.run("restore " + ReleaseFixtures.getFile("0.1.0", "default.backup") + " -n restored")
+                    .getText();
+
+            assertThat(cli.run("get order -n orders").getText()).isEqualTo("42");
+            for (String namespace : List.of("default", "restored")) {
+                assertThat(cli.run("list -n " + namespace).getText().lines())
+                        .containsExactly("checkpointed\tfirst", "logged\tsecond", "token\t5");
+                assertThat(Long.parseLong(
+                                cli.run("put new value -n " + namespace).getText()))
+                        .isGreaterThan(12);
+            }
+        });
+    }
+
+    private void runNode(Path archive, Consumer<CommandRunner> test) throws IOException {
+        Path dataDirectory = ReleaseFixtures.extractDataDirectory(archive, directory);
         try (PortAllocator ports = new PortAllocator()) {
             int port = ports.allocatePort();
             try (CommandRunner cli = new CommandRunner(List.of("127.0.0.1:" + port))) {
@@ -39,30 +81,10 @@ class ReleaseFixtureTest {
                         "--etcd-base-port=" + ports.allocatePort(),
                         "--data-directory=" + directory);
                 assertThat(CommandRunner.readLine(node)).contains("is ready");
-                cli.run("restore " + fixtures.resolve("default.backup") + " -n restored")
-                        .getText();
-
-                assertThat(cli.run("get order -n orders").getText()).isEqualTo("42");
-                for (String namespace : List.of("default", "restored")) {
-                    assertThat(cli.run("list -n " + namespace).getText().lines())
-                            .containsExactly("checkpointed\tfirst", "logged\tsecond", "token\t5");
-                    assertThat(Long.parseLong(
-                                    cli.run("put new value -n " + namespace).getText()))
-                            .isGreaterThan(12);
-                }
+                test.accept(cli);
             }
         } finally {
-            FileTrees.deleteTree(Server.getDefaultRuntimeDirectory(directory.resolve("n1")));
-        }
-    }
-
-    private void extractArchive(Path archive) throws IOException {
-        Path target = Files.createDirectory(directory.resolve("n1"));
-        try (FileSystem contents = FileSystems.newFileSystem(archive);
-                Stream<Path> files = Files.list(contents.getPath("n1"))) {
-            for (Path file : files.toList()) {
-                Files.copy(file, target.resolve(file.getFileName().toString()));
-            }
+            FileTrees.deleteTree(Server.getDefaultRuntimeDirectory(dataDirectory));
         }
     }
 }
