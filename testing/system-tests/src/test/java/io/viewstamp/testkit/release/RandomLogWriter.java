@@ -77,7 +77,8 @@ final class RandomLogWriter {
                 appendCommand("put { key: 'marker' session_id: " + (50 + level) + " }");
                 raiseLevel(level + 1);
             } else if (header.getSessionsCount() < 3 || random.nextInt(40) == 0) {
-                appendCommand("open_session { ttl_millis: " + drawOneOf(2000, 10_000, 10_000, 60_000, 60_000, 200_000, 3_600_000)
+                appendCommand("open_session { ttl_millis: "
+                        + drawOneOf(2000, 10_000, 10_000, 60_000, 60_000, 200_000, 3_600_000)
                         + drawOptional(" session_id: " + random.nextInt(-3, 20)) + " }");
             } else {
                 appendRandomEntry();
@@ -126,7 +127,9 @@ final class RandomLogWriter {
     }
 
     private static String getKey(int keyIndex, long sessionId) {
-        return keyIndex < 8 ? "k" + keyIndex : keyIndex < 10 ? "/locks/" + keyIndex : "lock%d/%x".formatted(keyIndex, sessionId);
+        return keyIndex < 8
+                ? "k" + keyIndex
+                : keyIndex < 10 ? "/locks/" + keyIndex : "lock%d/%x".formatted(keyIndex, sessionId);
     }
 
     private String drawKey() {
@@ -135,7 +138,8 @@ final class RandomLogWriter {
 
     private String drawRange() {
         return random.nextInt(4) == 0
-                ? drawOneOf("key: 'k2' range_end: 'k5'", "key: 'lock10/' range_end: 'lock100'", "key: '/' range_end: '0'")
+                ? drawOneOf(
+                        "key: 'k2' range_end: 'k5'", "key: 'lock10/' range_end: 'lock100'", "key: '/' range_end: '0'")
                 : "key: '" + drawKey() + "'";
     }
 
@@ -147,7 +151,8 @@ final class RandomLogWriter {
     private String drawCompareAndSet() {
         String key = "key: '" + drawKey() + "'";
         return "txn { compares { " + key + " mod_revision: " + drawOneOf(0L, drawRevision()) + " } success { put { "
-                + key + " value: 'c'" + drawOptional(" session_id: " + drawSession().getId())
+                + key + " value: 'c'"
+                + drawOptional(" session_id: " + drawSession().getId())
                 + " } } failure { range { " + key + " } } }";
     }
 
@@ -219,7 +224,8 @@ final class RandomLogWriter {
             return " fence { election: 'e0' token: 1 }";
         }
         try {
-            ElectionState election = ElectionState.parseFrom(drawElement(getHeaderElements(SnapshotHeader.ELECTIONS_FIELD_NUMBER)));
+            ElectionState election =
+                    ElectionState.parseFrom(drawElement(getHeaderElements(SnapshotHeader.ELECTIONS_FIELD_NUMBER)));
             return " fence { election: '" + election.getName() + "' token: "
                     + (election.getToken() + (random.nextInt(4) == 0 ? 1 : 0)) + " }";
         } catch (IOException e) {
@@ -232,28 +238,33 @@ final class RandomLogWriter {
         String member = shardSet + " session { " + drawSessionRef() + " }";
         return switch (random.nextInt(level == 1 ? 6 : 12)) {
             case 0 -> "leave_shard_set { " + member + " }";
-            case 1, 2, 3, 4, 5 -> "join_shard_set { " + member + " shard_count: " + drawOneOf(8, 8, 8, 12)
-                    + " value: " + drawWorker() + (level == 1 ? "" : drawJoinOptions()) + " }";
+            case 1, 2, 3, 4, 5 ->
+                "join_shard_set { " + member + " shard_count: " + drawOneOf(8, 8, 8, 12) + " value: " + drawWorker()
+                        + (level == 1 ? "" : drawJoinOptions()) + " }";
             case 6 -> drawOneOf("start_leaving_shard_set", "clear_stuck_member") + " { " + member + " }";
-            default -> "manage_shard_set { " + shardSet + " "
-                    + drawOneOf(
-                            "resize: " + drawOneOf(5, 8, 12),
-                            "move { shard: " + random.nextInt(9) + " worker: " + drawWorker()
-                                    + drawOptional(" pin: true") + " }",
-                            "unpin: " + random.nextInt(8),
-                            "drain: " + drawWorker(),
-                            "resume: " + drawWorker(),
-                            "resume: " + drawWorker(),
-                            "evict: " + drawWorker())
-                    + " }";
+            default ->
+                "manage_shard_set { " + shardSet + " "
+                        + drawOneOf(
+                                "resize: " + drawOneOf(5, 8, 12),
+                                "move { shard: " + random.nextInt(9) + " worker: " + drawWorker()
+                                        + drawOptional(" pin: true") + " }",
+                                "unpin: " + random.nextInt(8),
+                                "drain: " + drawWorker(),
+                                "resume: " + drawWorker(),
+                                "resume: " + drawWorker(),
+                                "evict: " + drawWorker())
+                        + " }";
         };
     }
 
     private String drawJoinOptions() {
         return drawOptional(" instance_id: " + drawWorker() + drawOptional(" rejoin_timeout_millis: 5000")
                         + drawOptional(" incarnation: " + random.nextInt(2 * entries.size()))
-                        + drawFromLevel(3, " start_micros: " + random.nextInt(1, 1000) + drawRare(" started_elsewhere: true")))
-                + drawRare(" weight: 3") + drawRare(" max_shards: 2") + drawOptional(" accepts_resize: true")
+                        + drawFromLevel(
+                                3, " start_micros: " + random.nextInt(1, 1000) + drawRare(" started_elsewhere: true")))
+                + drawRare(" weight: 3")
+                + drawRare(" max_shards: 2")
+                + drawOptional(" accepts_resize: true")
                 + drawRare(" release_timeout_millis: 1000");
     }
 
@@ -297,15 +308,19 @@ final class RandomLogWriter {
             case 3 -> "serving_clock_millis: " + 10 * entries.size();
             case 4, 5 -> "compact_revision: " + drawRevision();
             case 6 -> "advance_revision {}";
-            default -> "mark_late_sessions { " + sessions + " idle_since_millis: " + entries.size()
-                    + drawOptional(" complete: true") + " }";
+            default ->
+                "mark_late_sessions { " + sessions + " idle_since_millis: " + entries.size()
+                        + drawOptional(" complete: true") + " }";
         };
     }
 
     private String drawTimerEntry() {
         if (level == 1 || random.nextInt(6) == 0) {
             List<HoldState> holds = header.getHoldsList();
-            return "end_hold_id: " + (holds.isEmpty() || random.nextBoolean() ? 1 : drawElement(holds).getId());
+            return "end_hold_id: "
+                    + (holds.isEmpty() || random.nextBoolean()
+                            ? 1
+                            : drawElement(holds).getId());
         }
         long lastId = getHeaderNumber("last_timer_id");
         if (level >= 3 && random.nextInt(5) == 0) {
@@ -320,7 +335,9 @@ final class RandomLogWriter {
 
     /** The releases declare these fields with different types. */
     private List<ByteString> getHeaderElements(int fieldNumber) throws IOException {
-        return UnknownFieldSet.parseFrom(header.toByteString()).getField(fieldNumber).getLengthDelimitedList();
+        return UnknownFieldSet.parseFrom(header.toByteString())
+                .getField(fieldNumber)
+                .getLengthDelimitedList();
     }
 
     /** Returns 0 if the release lacks the field. */
