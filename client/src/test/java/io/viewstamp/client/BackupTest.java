@@ -16,22 +16,18 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class BackupTest {
@@ -43,7 +39,7 @@ class BackupTest {
     private static final KeyValue SMALL = ScriptedTest.createKeyValue("c", 5);
 
     private final List<AdminRequest> adminRequests = new CopyOnWriteArrayList<>();
-    private volatile ClusterStatus status = ClusterStatus.newBuilder()
+    private final ClusterStatus status = ClusterStatus.newBuilder()
             .setClusterId(7)
             .setCatalog(NamespaceStatus.getDefaultInstance())
             .build();
@@ -98,6 +94,20 @@ class BackupTest {
     }
 
     @Test
+    void backupIgnoresTheStatusOfANodeThatHasNotJoined() throws IOException {
+        isNextStatusUnjoined.set(true);
+        try (OutputStream output = Files.newOutputStream(file)) {
+            client.getAdmin().backupNamespace("source", output, progress -> {});
+        }
+
+        restoreBackup();
+
+        assertThat(isNextStatusUnjoined).isFalse();
+        assertThat(adminRequests.get(3).getFinishRestore().getSource().getClusterId())
+                .isEqualTo(7);
+    }
+
+    @Test
     void restoreImportsAllButEphemeralKeys() throws IOException {
         assertThat(restoreBackup()).isEqualTo(backup).isEqualTo(new BackupProgress(20, 2, 300_004));
         assertThat(adminRequests).hasSize(4);
@@ -115,104 +125,6 @@ class BackupTest {
                                 .setNamespace("source")
                                 .setSuccessorDelayMillis(90_000))
                         .build());
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, 3, true", "2, 1, true", "3, 1, false", "2, 2, false"})
-    void restoreWaitsForLocksIfTheCatalogMayNot(int catalogLevel, int otherLevel, boolean expectsWait)
-            throws InterruptedException {
-        ClusterStatus.Builder mixed = ClusterStatus.newBuilder();
-        mixed.addNodesBuilder().setName("n1").setFeatureLevel(catalogLevel);
-        mixed.addNodesBuilder().setName("n2").setFeatureLevel(otherLevel);
-        mixed.getCatalogBuilder().addMembersBuilder().setNode("n1");
-        status = mixed.build();
-
-        assertRestoreWait(expectsWait);
-    }
-
-    @Test
-    void restoreWaitsForLocksWhileARemovedNodeOfLevelOneIsInTheCatalog() throws InterruptedException {
-        setStatusWithRemovedCatalogMember();
-
-        assertRestoreWait(true);
-    }
-
-    @Test
-    void forcedRecoveryIsRefusedWhileARemovedNodeOfLevelOneIsTheCatalogPrimary() {
-        setStatusWithRemovedCatalogMember();
-
-        assertThatThrownBy(() -> client.getAdmin().forceRecovery("orders"))
-                .isInstanceOf(NotAppliedException.class)
-                .hasMessageContaining("[n2]");
-    }
-
-    private void setStatusWithRemovedCatalogMember() {
-        ClusterStatus.Builder mixed = ClusterStatus.newBuilder();
-        mixed.addNodesBuilder().setName("n1").setState("alive").setFeatureLevel(3);
-        mixed.addNodesBuilder().setName("n2").setState("removed").setFeatureLevel(1);
-        mixed.getCatalogBuilder().setPrimary("n2").addMembersBuilder().setNode("n2");
-        status = mixed.build();
-    }
-
-    private void assertRestoreWait(boolean expectsWait) throws InterruptedException {
-        FutureTask<BackupProgress> restore = new FutureTask<>(this::restoreBackup);
-        Thread thread = new Thread(restore);
-
-        thread.start();
-        while (thread.isAlive()
-                && Arrays.stream(thread.getStackTrace())
-                        .noneMatch(frame -> frame.getMethodName().equals("sleep"))) {
-            thread.join(10);
-        }
-        thread.interrupt();
-        thread.join();
-
-        assertThat(adminRequests).hasSize(expectsWait ? 0 : 4);
-        if (expectsWait) {
-            assertThatThrownBy(restore::get).hasCauseInstanceOf(InterruptedIOException.class);
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "0, alive, orders, true",
-        "1, alive, orders, true",
-        "1, dead, orders, true",
-        "1, removed, orders, false",
-        "1, alive, _catalog, false",
-        "2, alive, orders, false"
-    })
-    void forcedRecoveryIsRefusedWhileANodeWouldNotDelayLocks(
-            int featureLevel, String nodeState, String namespace, boolean expectsRefusal) {
-        ClusterStatus.Builder mixed = ClusterStatus.newBuilder();
-        mixed.addNodesBuilder().setName("n1").setState("alive").setFeatureLevel(3);
-        mixed.addNodesBuilder().setName("n2").setState(nodeState).setFeatureLevel(featureLevel);
-        mixed.getCatalogBuilder().addMembersBuilder().setNode("n1");
-        status = mixed.build();
-
-        if (expectsRefusal) {
-            assertThatThrownBy(() -> client.getAdmin().forceRecovery(namespace))
-                    .isInstanceOf(NotAppliedException.class)
-                    .hasMessageContaining("[n2]");
-        } else {
-            client.getAdmin().forceRecovery(namespace);
-        }
-
-        assertThat(adminRequests).hasSize(expectsRefusal ? 0 : 1);
-    }
-
-    @Test
-    void forcedRecoveryIgnoresTheStatusOfANodeThatHasNotJoined() {
-        isNextStatusUnjoined.set(true);
-
-        forcedRecoveryIsRefusedWhileANodeWouldNotDelayLocks(1, "alive", "orders", true);
-    }
-
-    @Test
-    void restoreIgnoresTheStatusOfANodeThatHasNotJoined() throws InterruptedException {
-        isNextStatusUnjoined.set(true);
-
-        restoreWaitsForLocksIfTheCatalogMayNot(1, 3, true);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.viewstamp.client;
 
 import com.google.protobuf.MessageLite;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Request;
@@ -75,6 +76,7 @@ public final class LoopbackNode implements AutoCloseable {
             writeFrame(
                     output,
                     HelloReply.newBuilder()
+                            .setFeatureLevel(FeatureLevel.CURRENT)
                             .setProtocolVersion(hello.getProtocolVersion())
                             .setClusterId(1)
                             .build());

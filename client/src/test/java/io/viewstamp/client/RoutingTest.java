@@ -189,21 +189,6 @@ class RoutingTest extends ScriptedTest {
     }
 
     @Test
-    void viewThatNeverFormsDoesNotHideTheServingPrimaryOfTheFirstRelease() {
-        a.featureLevel = b.featureLevel = 0;
-        startRead();
-        Exchange first = a.take(RANGE);
-        c.silent = true;
-        first.reject(createRedirect(createRoute(1, 5)));
-        for (int step = 0; step < 140 && b.inbox.isEmpty(); step++) {
-            loop.advanceMillis(10);
-            a.takeAll(RANGE).forEach(read -> read.reject(createRedirect(createRoute(1, 5))));
-        }
-        answerRead(b);
-        readFrom(b);
-    }
-
-    @Test
     void addressChangeWithinAViewIsFollowed() {
         readFrom(a);
         cluster.route = cluster.route.toBuilder()

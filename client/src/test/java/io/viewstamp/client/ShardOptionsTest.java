@@ -205,16 +205,6 @@ class ShardOptionsTest extends ScriptedTest implements ShardListener {
     }
 
     @Test
-    void refusalByAnOldNodeNamesTheUpgrade() {
-        CompletableFuture<Long> resized = namespace.getShardSetAdmin("s").resizeAsync(2);
-        a.takeCommand(Command.BodyCase.MANAGE_SHARD_SET)
-                .reject(Failure.newBuilder()
-                        .setCode(FailureCode.INVALID_ARGUMENT)
-                        .setMessage("command has no known body"));
-        assertThat(getError(resized)).hasMessageContaining("all nodes upgraded");
-    }
-
-    @Test
     void invalidOptionsAreNamed() {
         assertThatThrownBy(() -> OPTIONS.withWeight(0)).hasMessageContaining("weight=0");
         assertThatThrownBy(() -> OPTIONS.withMaxShards(-1)).hasMessageContaining("maxShards=-1");

@@ -2,10 +2,6 @@ package io.viewstamp.management;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import io.viewstamp.management.transport.Codec;
-import io.viewstamp.management.wire.Envelope;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,23 +27,6 @@ class ObsoleteStateTest {
         assertThat(cluster.protocol.groups.get(1L).descriptor.members()).doesNotContain(members.get(2));
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(manager.getTargetMembers(1)).isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure("A node of 0.2.0 or earlier that handles a move erases the gossiped wait for locks")
-    void targetOfAnEarlierReleaseKeepsTheActivationDelay() {
-        manager.setActivationDelayMillis(1, 400_000);
-        Envelope.Builder move = Envelope.newBuilder().setClusterId(TestCluster.CLUSTER_ID);
-        move.getEntriesBuilder()
-                .addEntriesBuilder()
-                .getTargetBuilder()
-                .setGroupId(1)
-                .setVersion(cluster.getNode(2).getWallClockMicros() + 1_000_000)
-                .addAllMembers(List.of("n0", "n1", "n2"));
-
-        manager.mergeGossip(ByteString.copyFrom(Codec.encode(move.build())));
-
-        assertThat(manager.getActivationDelayMillis(1)).isEqualTo(400_000);
     }
 
     @Test

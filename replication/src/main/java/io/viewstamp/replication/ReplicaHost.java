@@ -29,11 +29,6 @@ public interface ReplicaHost {
         return false;
     }
 
-    /** Returns true if {@code node} can decode {@link Message.GetLogDigest}. */
-    default boolean supportsLogDigests(String node) {
-        return true;
-    }
-
     /** Asks the failure detector to check {@code node} unless a message from it arrives soon. */
     default void expectMessageFrom(String node) {}
 

@@ -137,9 +137,7 @@ final class StateTransfer {
     }
 
     private boolean canRequestDigest() {
-        return !committedOnly
-                && context.receivedEntries.hasEntryAfter(getStagedOpNumber())
-                && context.host.supportsLogDigests(source);
+        return !committedOnly && context.receivedEntries.hasEntryAfter(getStagedOpNumber());
     }
 
     private void onLogDigest(LogDigest reply) {

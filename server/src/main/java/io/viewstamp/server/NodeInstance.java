@@ -1,6 +1,5 @@
 package io.viewstamp.server;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.api.ControlPlane;
@@ -63,7 +62,7 @@ public final class NodeInstance {
     private final ClientRegistry clients = new ClientRegistry();
     private final ClientRates clientRates;
     private final List<GetDispatcher> getDispatchers;
-    private final List<GetDispatcher> levelOneGetDispatchers;
+
     private final LocalDataPlane dataPlane;
     private final List<Consumer<ControlPlane>> callsBeforeStart = new ArrayList<>();
     private @Nullable ControlPlane controlPlane;
@@ -96,6 +95,7 @@ public final class NodeInstance {
         Transport.Settings settings = new Transport.Settings(
                 identity.name(),
                 identity.advertisedAddress(),
+                options.featureLevel(),
                 budget.getConnectionsByHost(),
                 ledger.getPeerQueues(),
                 options.maxPeerQueueBytes(),
@@ -121,8 +121,10 @@ public final class NodeInstance {
         for (Loop loop : transport.getReplicaLoops()) {
             replicaLoops.add(new ReplicaLoop(loop, transport.getReplicaLoops().size(), context, nodeHistoryBytes));
         }
-        getDispatchers = createGetDispatchers(FeatureLevel.CURRENT);
-        levelOneGetDispatchers = createGetDispatchers(FeatureLevel.INITIAL);
+        getDispatchers = replicaLoops.stream()
+                .map(loop -> new GetDispatcher(loop, replicaLoops, context))
+                .toList();
+
         controlDurability = new DurabilityQueue(transport.getControlLoop());
         clientRates = new ClientRates(transport.getControlLoop(), clients::listClients);
         dataPlane = new LocalDataPlane(
@@ -132,12 +134,6 @@ public final class NodeInstance {
                 controlDurability,
                 clientRates::getBusiestClients,
                 clients::announceAddressChange);
-    }
-
-    private List<GetDispatcher> createGetDispatchers(int featureLevel) {
-        return replicaLoops.stream()
-                .map(loop -> new GetDispatcher(loop, replicaLoops, context, featureLevel))
-                .toList();
     }
 
     private ControlPlane getControlPlane() {
@@ -320,8 +316,7 @@ public final class NodeInstance {
                     featureLevel,
                     context,
                     replicaLoops,
-                    (featureLevel > FeatureLevel.INITIAL ? getDispatchers : levelOneGetDispatchers)
-                            .get(channel.getLoop().getIndex()));
+                    getDispatchers.get(channel.getLoop().getIndex()));
             clients.addClient(session);
             channel.addCloseAction(() -> clients.removeClient(session));
             long nowNanos = channel.getLoop().getNanoTime();

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
@@ -83,6 +84,23 @@ class ClientProtocolTest {
     }
 
     @Test
+    void peerBelowThePreviousFeatureLevelIsRefusedWithTheRemedy() throws IOException {
+        for (int featureLevel : List.of(0, 2)) {
+            for (PeerHello.Purpose purpose : List.of(PeerHello.Purpose.CONTROL, PeerHello.Purpose.REPLICATION)) {
+                PeerHello.Builder peer = PeerHello.newBuilder()
+                        .setNodeName("n9")
+                        .setAdvertisedAddress(TestNode.formatAddress(getPort()))
+                        .setPurpose(purpose);
+                assertThat(getRefusal(WireConnection.CLIENT_HELLO.toBuilder()
+                                .setClusterId(CLUSTER_ID)
+                                .setFeatureLevel(featureLevel)
+                                .setPeer(peer)))
+                        .contains("node n9 has feature_level=" + Math.max(1, featureLevel), "0.3.0", "stop all nodes");
+            }
+        }
+    }
+
+    @Test
     void handshakeNamesBothSidesOfAMismatch() throws IOException {
         Hello hello = WireConnection.CLIENT_HELLO;
         assertThat(getRefusal(hello.toBuilder().setProtocolVersion(77))).contains("protocol_version=1", "77");
@@ -140,6 +158,7 @@ class ClientProtocolTest {
                     .setPurpose(PeerHello.Purpose.REPLICATION);
             Hello peerHello = WireConnection.CLIENT_HELLO.toBuilder()
                     .setClusterId(CLUSTER_ID)
+                    .setFeatureLevel(FeatureLevel.PREVIOUS)
                     .setPeer(peer)
                     .build();
             assertThat(badPeer.exchangeHello(peerHello).hasFailure()).isFalse();

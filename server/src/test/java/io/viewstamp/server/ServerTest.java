@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.PeerHello;
 import java.io.IOException;
@@ -59,6 +60,7 @@ class ServerTest {
                 .setPurpose(PeerHello.Purpose.REPLICATION);
         Hello hello = WireConnection.CLIENT_HELLO.toBuilder()
                 .setClusterId(1)
+                .setFeatureLevel(FeatureLevel.CURRENT)
                 .setPeer(peer)
                 .build();
         try (Server _ = startServer("n1", port, "data");

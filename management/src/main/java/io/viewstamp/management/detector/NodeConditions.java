@@ -63,7 +63,7 @@ public final class NodeConditions {
         return getCondition(node).getWarmingUp();
     }
 
-    /** Returns false for a node of the first release, which reports neither its condition nor request rates. */
+    /** Returns false until {@code node} has reported its condition, before which its request rates are unknown too. */
     public boolean hasReport(String node) {
         return reports.containsKey(node);
     }

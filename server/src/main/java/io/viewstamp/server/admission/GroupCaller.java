@@ -1,6 +1,5 @@
 package io.viewstamp.server.admission;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.statemachine.Caller;
@@ -50,11 +49,6 @@ public final class GroupCaller implements Caller {
 
     public CallerListener getListener() {
         return listener;
-    }
-
-    /** Returns true for a client that is told the view, and so can be served by a backup without taking it for the primary. */
-    public boolean acceptsAnyMember() {
-        return source.getFeatureLevel() > FeatureLevel.INITIAL && !source.isForwardingMember();
     }
 
     /** Returns the weight that has arrived in this iteration, {@code weight} included. */
@@ -113,7 +107,7 @@ public final class GroupCaller implements Caller {
     @SuppressWarnings("ReferenceEquality")
     boolean sendRouteIfChanged() {
         Response notice = routeNotice.get();
-        if (notice == sentRouteNotice || notice == null || !acceptsAnyMember() || !source.isWritable()) {
+        if (notice == sentRouteNotice || notice == null || !source.acceptsAnyMember() || !source.isWritable()) {
             return false;
         }
         sentRouteNotice = notice;
@@ -148,7 +142,7 @@ public final class GroupCaller implements Caller {
 
     private void addDelays(ClientResponse response, OpenRequest request) {
         long delayNanos = loop.getNanoTime() - request.arrivalNanos;
-        if (delayNanos >= MIN_REPORTED_DELAY_NANOS && source.getFeatureLevel() != FeatureLevel.INITIAL) {
+        if (delayNanos >= MIN_REPORTED_DELAY_NANOS) {
             response.addDelays((int) TimeUnit.NANOSECONDS.toMillis(delayNanos), (int)
                     TimeUnit.NANOSECONDS.toMillis(request.queueDelayNanos));
         }

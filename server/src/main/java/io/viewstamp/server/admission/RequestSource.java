@@ -26,7 +26,10 @@ public abstract class RequestSource {
 
     public abstract boolean isNode();
 
-    public abstract int getFeatureLevel();
+    /** Returns true for a client that is told the view, and so can be served by a backup without taking it for the primary. */
+    public boolean acceptsAnyMember() {
+        return true;
+    }
 
     /** Returns true for another member, which has admitted the requests, and which knows the view. */
     public boolean isForwardingMember() {

@@ -15,7 +15,7 @@ import io.viewstamp.statemachine.NamespaceOptions;
  * @param maxParkMillis how long a request waits for a local replica that is between primaries
  * @param historyBudgetBytes the history of all busy groups of the node; each keeps its minimum in any case
  * @param spreadConnectionCount the connections to one replica from which it asks its clients to spread over all members
- * @param featureLevel the level that the node gossips; a lower one than {@link FeatureLevel#CURRENT} simulates an earlier release
+ * @param featureLevel the level that the node announces; a lower one than {@link FeatureLevel#CURRENT} simulates an earlier release
  */
 public record NodeOptions(
         NamespaceOptions namespace,

@@ -11,7 +11,6 @@ import io.viewstamp.server.control.catalog.CatalogAcceptor;
 import io.viewstamp.server.control.catalog.CatalogHost;
 import io.viewstamp.server.control.catalog.GroupStarter;
 import io.viewstamp.server.control.catalog.KeyExporter;
-import io.viewstamp.server.control.catalog.OutdatedCatalogGuard;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.rpc.ControlException;
@@ -37,7 +36,6 @@ final class CallHandler {
     private final CatalogHost catalogHost;
     private final GroupSuspensions suspensions;
     private final KeyExporter exporter;
-    private final OutdatedCatalogGuard outdatedCatalogGuard;
 
     CallHandler(
             ControlContext context,
@@ -53,10 +51,9 @@ final class CallHandler {
         this.starter = starter;
         this.catalogHost = catalogHost;
         this.exporter = new KeyExporter(context, dataPlane, dataPlane);
-        this.outdatedCatalogGuard = new OutdatedCatalogGuard(context);
     }
 
-    CompletableFuture<Reply.Builder> handle(String sender, Call call) {
+    CompletableFuture<Reply.Builder> handle(Call call) {
         Reply.Builder reply = Reply.newBuilder();
         return switch (call.getBodyCase()) {
             case PROBE ->
@@ -71,7 +68,6 @@ final class CallHandler {
                 starter.onStartGroup(call.getStartGroup(), suspensions::onGroupCreated)
                         .thenApply(reply::setDone);
             case GROUP_REQUEST -> {
-                outdatedCatalogGuard.checkGroupRequest(sender, call.getGroupRequest());
                 CompletableFuture<Response> response = new CompletableFuture<>();
                 dataPlane.callLocalGroup(call.getGroupRequest(), response::complete);
                 yield response.thenApply(reply::setGroupResponse);
@@ -80,13 +76,7 @@ final class CallHandler {
             case SURVEY ->
                 ClusterSurvey.answer(context, dataPlane, call.getSurvey())
                         .thenApply(survey -> reply.setSurvey(addControlState(survey)));
-            case EXPORT_KEYS -> {
-                OutdatedCatalogGuard.checkForcedRecovery(context, sender, FailureCode.FAILED_PRECONDITION);
-                yield outdatedCatalogGuard
-                        .checkExport(sender, call.getExportKeys().getGroupId(), dataPlane)
-                        .thenCompose(_ -> exporter.exportPage(call.getExportKeys()))
-                        .thenApply(reply::setKeys);
-            }
+            case EXPORT_KEYS -> exporter.exportPage(call.getExportKeys()).thenApply(reply::setKeys);
             case DESCRIBE_GROUP_ID ->
                 exporter.describeCopy(call.getDescribeGroupId()).thenApply(reply::setGroupInfo);
             case ESTIMATE_GROUP_ID -> estimateGroup(call.getEstimateGroupId()).thenApply(reply::setGroupInfo);

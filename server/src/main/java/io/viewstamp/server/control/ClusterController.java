@@ -155,8 +155,8 @@ public final class ClusterController implements ControlPlane {
         }
 
         @Override
-        public CompletableFuture<Reply.Builder> onCall(String sender, Call call) {
-            return callHandler.handle(sender, call);
+        public CompletableFuture<Reply.Builder> onCall(Call call) {
+            return callHandler.handle(call);
         }
     }
 

@@ -3,7 +3,6 @@ package io.viewstamp.server.control;
 import io.viewstamp.management.GroupDescriptor;
 import io.viewstamp.management.Manager;
 import io.viewstamp.management.NodeIntent;
-import io.viewstamp.protocol.FeatureLevel;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,7 +27,6 @@ final class WitnessSelector {
         manager.getMembers().stream()
                 .filter(member -> !member.name().equals(localNode)
                         && member.intent() != NodeIntent.REMOVED
-                        && member.featureLevel() > FeatureLevel.INITIAL
                         && manager.isReachable(member.name()))
                 .sorted(Comparator.comparingInt(member -> -sharedGroupCounts.getOrDefault(member.name(), 0)))
                 .limit(MAX_WITNESS_COUNT)

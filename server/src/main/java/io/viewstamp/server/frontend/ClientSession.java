@@ -5,6 +5,7 @@ import com.google.protobuf.WireFormat;
 import io.viewstamp.protocol.ClientRate;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.MessageShape;
 import io.viewstamp.protocol.Request;
@@ -104,7 +105,9 @@ public final class ClientSession implements ChannelListener {
 
     @Override
     public void onPartialFrame() {
-        if (featureLevel >= 3 && upload.pollNotice(loop.getNanoTime()) && responses.isWritable()) {
+        if (featureLevel >= FeatureLevel.UPLOAD_NOTICES
+                && upload.pollNotice(loop.getNanoTime())
+                && responses.isWritable()) {
             send(UploadProgress.NOTICE);
         }
     }
@@ -221,7 +224,8 @@ public final class ClientSession implements ChannelListener {
         }
         LoopSource source = getSource(context.transport().getLoopIndex(groupId));
         ReplicaLoop target = source.replicaLoop;
-        if (request instanceof ClientRequest.Get get) {
+        // Any member serves a batch of gets, so those of a client without route notices take the general path.
+        if (request instanceof ClientRequest.Get get && source.acceptsAnyMember()) {
             String reason = gets.tryDispatch(get, weight);
             if (reason != null) {
                 refuseRequest(request, target, reason);
@@ -461,8 +465,8 @@ public final class ClientSession implements ChannelListener {
         }
 
         @Override
-        public int getFeatureLevel() {
-            return featureLevel;
+        public boolean acceptsAnyMember() {
+            return featureLevel >= FeatureLevel.ROUTE_NOTICES;
         }
 
         @Override

@@ -37,7 +37,7 @@ public final class GetDispatcher {
     private final ReplicaLoop replicaLoop;
     private final Loop loop;
     private final Transport transport;
-    private final int featureLevel;
+
     private final long maxPooledBytes;
     private final List<BatchSource> sources;
     private final Long2ObjectOpenHashMap<Group> groups = new Long2ObjectOpenHashMap<>();
@@ -48,16 +48,14 @@ public final class GetDispatcher {
     private int pooledBytes;
     private long lastBatchId;
 
-    /** @param featureLevel that of the clients, which decides whether a backup may serve them */
-    public GetDispatcher(
-            ReplicaLoop replicaLoop, List<ReplicaLoop> replicaLoops, HostingContext context, int featureLevel) {
+    public GetDispatcher(ReplicaLoop replicaLoop, List<ReplicaLoop> replicaLoops, HostingContext context) {
         this.replicaLoop = replicaLoop;
         this.loop = replicaLoop.getLoop();
         this.transport = context.transport();
         this.maxPooledBytes = Math.min(
                 MAX_POOLED_BYTES,
                 context.budget().getBuffers().getLimit() / BUFFER_BUDGET_PER_POOLED_BYTE / replicaLoops.size());
-        this.featureLevel = featureLevel;
+
         this.sources = replicaLoops.stream().map(BatchSource::new).toList();
     }
 
@@ -324,11 +322,6 @@ public final class GetDispatcher {
         @Override
         public boolean isNode() {
             return false;
-        }
-
-        @Override
-        public int getFeatureLevel() {
-            return featureLevel;
         }
 
         /** An iteration then answers one quantum of gets for each loop that encodes responses. */

@@ -1,7 +1,6 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.server.admission.Failures;
@@ -77,8 +76,8 @@ final class ForwardingMember extends RequestSource {
     }
 
     @Override
-    public int getFeatureLevel() {
-        return FeatureLevel.CURRENT;
+    public boolean acceptsAnyMember() {
+        return false;
     }
 
     @Override

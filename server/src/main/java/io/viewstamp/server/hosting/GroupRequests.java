@@ -1,7 +1,6 @@
 package io.viewstamp.server.hosting;
 
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
@@ -188,7 +187,7 @@ final class GroupRequests implements CallerListener {
     }
 
     private void dispatchAsBackup(OpenRequest open) {
-        String primary = open.caller.acceptsAnyMember() ? group.findPrimaryForForwarding() : null;
+        String primary = open.caller.getSource().acceptsAnyMember() ? group.findPrimaryForForwarding() : null;
         if (primary == null) {
             open.caller.send(replicaLoop.createRedirect(open.request.id(), group.getGroupId(), group.getRoute()));
         } else if (GroupService.needsPrimary(open.request)) {
@@ -246,19 +245,15 @@ final class GroupRequests implements CallerListener {
         }
     }
 
-    /** A backup of the first release redirects its clients. */
     private boolean shouldSpreadClients() {
-        return connectionCount >= replicaLoop.getContext().options().spreadConnectionCount()
-                && group.getState().getFeatureLevel() > FeatureLevel.INITIAL;
+        return connectionCount >= replicaLoop.getContext().options().spreadConnectionCount();
     }
 
     /** Messages to {@code node} may have been lost. */
     void onPeerReconnected(String node, String primary) {
         if (node.equals(primary)) {
             forwarder.abandonRequests();
-        } else if (primary.equals(group.getNodeName())
-                && forwardingMembers.containsKey(node)
-                && replicaLoop.getContext().transport().getFeatureLevel(node) > FeatureLevel.INITIAL) {
+        } else if (primary.equals(group.getNodeName()) && forwardingMembers.containsKey(node)) {
             group.sendServingMessage(node, ServingMessage.newBuilder().setResponsesLost(true));
         }
     }
@@ -270,7 +265,7 @@ final class GroupRequests implements CallerListener {
         if (forwarder.checkTimeout()) {
             group.callReplica(Replica::probePrimary);
         }
-        if (callers.isEmpty() || group.getState().getFeatureLevel() == FeatureLevel.INITIAL) {
+        if (callers.isEmpty() || group.getState().isLoading()) {
             return;
         }
         if (routeNotice != null && !routeNotice.getRouteChange().getSpreadClients() && shouldSpreadClients()) {

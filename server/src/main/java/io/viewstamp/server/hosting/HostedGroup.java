@@ -1,6 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Checkpoints;
@@ -41,7 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedGroup implements ReplicaHost {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
-    private static final int LOG_DIGEST_FEATURE_LEVEL = 3;
 
     private final long groupId;
     private final ReplicaLoop replicaLoop;
@@ -341,10 +339,6 @@ final class HostedGroup implements ReplicaHost {
 
     void tick() {
         peerLevels.tick();
-        if (!state.isRefusingClients()) {
-            // As after a broken connection, the replica makes up for lost messages without waiting for a retry timer.
-            peerLevels.pollWithheldRecipients().forEach(this::onPeerConnected);
-        }
         requests.tick();
         state.getOutageMeter()
                 .tick(
@@ -473,7 +467,7 @@ final class HostedGroup implements ReplicaHost {
     String findPrimaryForForwarding() {
         return report != null
                         && report.status() == ReplicaStatus.NORMAL
-                        && state.getFeatureLevel() > FeatureLevel.INITIAL
+                        && !state.isLoading()
                         && !report.primary().equals(context.nodeName())
                         && isReachable(report.primary())
                 ? report.primary()
@@ -534,9 +528,7 @@ final class HostedGroup implements ReplicaHost {
     @Override
     public void send(String node, Envelope envelope) {
         contacts.add(node);
-        if (state.isRefusingClients() && peerLevels.tryWithholdMessage(node, envelope.message())) {
-            return;
-        }
+
         context.transport().sendReplicationMessage(loop, node, groupId, envelope);
     }
 
@@ -563,11 +555,6 @@ final class HostedGroup implements ReplicaHost {
     @Override
     public boolean isImpaired(String node) {
         return replicaLoop.isImpaired(node);
-    }
-
-    @Override
-    public boolean supportsLogDigests(String node) {
-        return context.transport().getFeatureLevel(node) >= LOG_DIGEST_FEATURE_LEVEL;
     }
 
     @Override

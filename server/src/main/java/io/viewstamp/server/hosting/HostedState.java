@@ -155,11 +155,6 @@ final class HostedState implements ServiceContext {
             getService().startServing();
         } else if (!isLoading()) {
             getService().stopServing();
-            if (getFeatureLevel() == FeatureLevel.INITIAL) {
-                // The next primary may be of the first release, which cannot decode a backup's read round.
-                group.getReplica().discardReads();
-                stopReads();
-            }
         }
     }
 

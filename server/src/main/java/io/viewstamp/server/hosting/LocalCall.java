@@ -1,6 +1,5 @@
 package io.viewstamp.server.hosting;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.transport.Loop;
@@ -32,8 +31,8 @@ final class LocalCall extends RequestSource {
 
     /** The control plane addresses the primary, and expects nothing but the response. */
     @Override
-    public int getFeatureLevel() {
-        return FeatureLevel.INITIAL;
+    public boolean acceptsAnyMember() {
+        return false;
     }
 
     @Override

@@ -82,7 +82,7 @@ final class InboundHandshake implements ChannelListener {
         }
         HelloReply reply = HelloReply.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
-                .setFeatureLevel(FeatureLevel.CURRENT)
+                .setFeatureLevel(transport.getSettings().featureLevel())
                 .setClusterId(transport.getClusterId())
                 .setNodeName(transport.getSettings().nodeName())
                 .build();
@@ -153,7 +153,7 @@ final class InboundHandshake implements ChannelListener {
         return true;
     }
 
-    private static @Nullable String findMismatch(Hello hello, HelloReply reply) {
+    private @Nullable String findMismatch(Hello hello, HelloReply reply) {
         String prefix = "node " + reply.getNodeName();
         if (hello.getProtocolVersion() != reply.getProtocolVersion()) {
             return prefix + " has protocol_version=" + reply.getProtocolVersion() + ", and the connecting side has "
@@ -174,7 +174,7 @@ final class InboundHandshake implements ChannelListener {
                         || !RemoteText.isPrintable(peer.getAdvertisedAddress()))) {
             return prefix + " received an invalid node_name, advertised_address or purpose=" + peer.getPurposeValue();
         }
-        return null;
+        return hello.hasPeer() ? transport.findLevelMismatch(peer.getNodeName(), hello.getFeatureLevel()) : null;
     }
 
     private void refuse(HelloReply reply, FailureCode code, String message) {

@@ -24,14 +24,7 @@ final class OutboundHandshake implements ChannelListener {
     private final Purpose purpose;
     private final boolean isOneWay;
     private final Consumer<Outcome> callback;
-    private FramedChannel channel;
-
-    /**
-     * The channel is a client connection that only asks a removed node for its cluster id. An empty node of a release up to
-     * 0.2.0 joins the cluster of any peer that expects its name.
-     */
-    private boolean isQuery;
-
+    private final FramedChannel channel;
     private boolean finished;
 
     sealed interface Outcome {}
@@ -73,18 +66,13 @@ final class OutboundHandshake implements ChannelListener {
     }
 
     private void connect(Loop loop) {
-        isQuery = purpose == Purpose.CONTROL && (isOneWay || transport.isRemoved(node));
-        openChannel(loop);
-        loop.schedule(TIMEOUT_NANOS, () -> fail(false, "the handshake timed out"));
-    }
-
-    private void openChannel(Loop loop) {
         channel.setListener(this);
         if (node.isEmpty()) {
             transport.getNetwork().connectToAny(loop.getEventLoop(), address, channel);
         } else {
             transport.getNetwork().connect(loop.getEventLoop(), address, channel);
         }
+        loop.schedule(TIMEOUT_NANOS, () -> fail(false, "the handshake timed out"));
     }
 
     boolean isFinished() {
@@ -101,9 +89,7 @@ final class OutboundHandshake implements ChannelListener {
     @Override
     public void onOpen() {
         Hello.Builder hello = transport.createHello(channel.getLoop(), node, purpose).toBuilder();
-        if (isQuery) {
-            hello.clearPeer().clearClusterId();
-        } else if (isOneWay) {
+        if (isOneWay) {
             hello.getPeerBuilder().setOneWay(true).setExpectedNodeRemoved(true);
         }
         channel.send(hello.build());
@@ -113,14 +99,8 @@ final class OutboundHandshake implements ChannelListener {
     public void onFrame(byte[] buffer, int offset, int length) throws IOException {
         HelloReply reply = HelloReply.parser().parseFrom(buffer, offset, length);
         long clusterId = transport.getClusterId();
-        boolean isEmptyNode = reply.getClusterId() == 0 && node.equals(reply.getNodeName());
-        if (isQuery && !isEmptyNode) {
-            // Also after a refusal, because a replaced member must be reached even if it accepts no client.
-            isQuery = false;
-            channel.close();
-            channel = new FramedChannel(channel.getLoop(), transport.getLogThrottle());
-            openChannel(channel.getLoop());
-        } else if (isQuery || reply.getFailure().getCode() == FailureCode.UNAVAILABLE) {
+        String levelMismatch = transport.findLevelMismatch(reply.getNodeName(), reply.getFeatureLevel());
+        if (reply.getFailure().getCode() == FailureCode.UNAVAILABLE) {
             fail(false, "the node has no cluster id");
         } else if (reply.hasFailure()) {
             failWithMismatch(RemoteText.sanitize(reply.getFailure().getMessage()));
@@ -130,6 +110,8 @@ final class OutboundHandshake implements ChannelListener {
             failWithMismatch("it is node " + RemoteText.sanitize(reply.getNodeName()) + " with protocol_version="
                     + reply.getProtocolVersion() + " and cluster_id=" + Transport.formatClusterId(reply.getClusterId())
                     + ", and this node has cluster_id=" + Transport.formatClusterId(clusterId));
+        } else if (levelMismatch != null) {
+            failWithMismatch(levelMismatch);
         } else {
             acceptIfAuthentic(reply);
         }

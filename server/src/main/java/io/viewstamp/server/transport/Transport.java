@@ -21,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The loops, addresses and connections of one run of a node. Each method names the loop that may call it. */
 public final class Transport {
@@ -47,6 +48,7 @@ public final class Transport {
     public record Settings(
             String nodeName,
             String advertisedAddress,
+            int featureLevel,
             ConnectionBudget clientConnections,
             ResourceBudget peerQueues,
             int maxQueueBytes,
@@ -67,7 +69,7 @@ public final class Transport {
             peerConnections.add(new PeerConnections(this, loop));
         }
         addresses.put(settings.nodeName, settings.advertisedAddress);
-        featureLevels.put(settings.nodeName, FeatureLevel.CURRENT);
+        featureLevels.put(settings.nodeName, settings.featureLevel);
     }
 
     public Loop getControlLoop() {
@@ -134,10 +136,6 @@ public final class Transport {
         } else {
             removedNodes.remove(node);
         }
-    }
-
-    boolean isRemoved(String node) {
-        return removedNodes.contains(node);
     }
 
     /** Control loop: {@code node} is reachable, so connections to it skip the rest of their backoff. */
@@ -251,6 +249,19 @@ public final class Transport {
         return activities.computeIfAbsent(node, _ -> new PeerActivity());
     }
 
+    /** Returns the reason for refusing a peer that has announced {@code announcedLevel}, or null if it is supported. */
+    @Nullable
+    String findLevelMismatch(String node, int announcedLevel) {
+        int level = FeatureLevel.negotiate(announcedLevel);
+        int minLevel = FeatureLevel.getMinNodeLevel(settings.featureLevel);
+        return level >= minLevel
+                ? null
+                : "node " + RemoteText.sanitize(node) + " has feature_level=" + level + ", and node "
+                        + settings.nodeName
+                        + " needs peers of at least " + minLevel + "; upgrade all nodes to release 0.3.0 first,"
+                        + " or stop all nodes and start them with the new release";
+    }
+
     void recordFeatureLevel(String node, int announcedLevel) {
         featureLevels.put(node, FeatureLevel.negotiate(announcedLevel));
     }
@@ -258,7 +269,7 @@ public final class Transport {
     Hello createHello(Loop loop, String expectedNode, Purpose purpose) {
         return Hello.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
-                .setFeatureLevel(FeatureLevel.CURRENT)
+                .setFeatureLevel(settings.featureLevel)
                 .setClusterId(clusterId)
                 .setExpectedNodeName(expectedNode)
                 .setPeer(PeerHello.newBuilder()

@@ -2,7 +2,6 @@ package io.viewstamp.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.Route;
 import java.util.List;
@@ -45,11 +44,10 @@ class RouteNotifierTest {
     }
 
     @Test
-    void clientOfTheFirstReleaseMemberAndFullConnectionGetNoNotice() {
-        List<TestSource> sources = addSources(3);
-        sources.get(0).featureLevel = FeatureLevel.INITIAL;
-        sources.get(1).forwardingMember = true;
-        sources.get(2).writable = false;
+    void primaryOnlySourceAndFullConnectionGetNoNotice() {
+        List<TestSource> sources = addSources(2);
+        sources.get(0).acceptsAnyMember = false;
+        sources.get(1).writable = false;
         notifier.sendNextNotices();
         assertThat(sources).allMatch(source -> source.responses.isEmpty());
     }

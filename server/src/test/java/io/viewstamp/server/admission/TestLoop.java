@@ -1,5 +1,6 @@
 package io.viewstamp.server.admission;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.server.runtime.EventLoop;
 import io.viewstamp.server.runtime.NodeRuntime;
 import io.viewstamp.server.transport.Loop;
@@ -28,9 +29,13 @@ public final class TestLoop implements EventLoop {
                     case "getControlLoop" -> this;
                     default -> null;
                 });
-        loop = new Transport(new Transport.Settings("n1", "n1:1", null, null, 1, 1), runtime, null, error -> {
-                    throw new AssertionError(error);
-                })
+        loop = new Transport(
+                        new Transport.Settings("n1", "n1:1", FeatureLevel.CURRENT, null, null, 1, 1),
+                        runtime,
+                        null,
+                        error -> {
+                            throw new AssertionError(error);
+                        })
                 .getControlLoop();
     }
 

@@ -1,6 +1,5 @@
 package io.viewstamp.server.admission;
 
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
@@ -15,7 +14,7 @@ final class TestSource extends RequestSource {
     final GroupCaller caller;
     final List<Response> responses = new ArrayList<>();
     Response routeNotice;
-    int featureLevel = FeatureLevel.CURRENT;
+    boolean acceptsAnyMember = true;
     boolean writable = true;
     boolean forwardingMember;
 
@@ -52,8 +51,8 @@ final class TestSource extends RequestSource {
     }
 
     @Override
-    public int getFeatureLevel() {
-        return featureLevel;
+    public boolean acceptsAnyMember() {
+        return acceptsAnyMember;
     }
 
     @Override

@@ -54,8 +54,8 @@ class GetDispatcherTest {
                     case "getControlLoop" -> eventLoop;
                     default -> null;
                 });
-        Transport transport =
-                new Transport(new Transport.Settings("n1", "n1:1", null, null, 1, 1), runtime, null, error -> {
+        Transport transport = new Transport(
+                new Transport.Settings("n1", "n1:1", FeatureLevel.CURRENT, null, null, 1, 1), runtime, null, error -> {
                     throw new AssertionError(error);
                 });
         HostingContext context = new HostingContext(
@@ -75,7 +75,7 @@ class GetDispatcherTest {
         List<ReplicaLoop> loops = transport.getReplicaLoops().stream()
                 .map(loop -> new ReplicaLoop(loop, 2, context, new AtomicLong()))
                 .toList();
-        return new GetDispatcher(loops.getFirst(), loops, context, FeatureLevel.CURRENT);
+        return new GetDispatcher(loops.getFirst(), loops, context);
     }
 
     private int countAdmittedGets(GetDispatcher.Client client) {

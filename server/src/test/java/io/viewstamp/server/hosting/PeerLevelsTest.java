@@ -3,13 +3,10 @@ package io.viewstamp.server.hosting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.replication.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerLevelsTest {
     private static final List<String> MEMBERS = List.of("current");
@@ -48,25 +45,5 @@ class PeerLevelsTest {
     void nodeBelowTheLevelOfTheGroupIsIgnored() {
         assertThat(levels.admitMessage("initial", FeatureLevel.CURRENT)).isFalse();
         assertThat(levels.getSupportedLevel(MEMBERS)).isEqualTo(FeatureLevel.CURRENT);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, false", "1, true", "2, true", "3, false"})
-    void acknowledgementsAreWithheldOnlyFromEarlierReleases(int recipientLevel, boolean expectsWithholding) {
-        levelsByNode.put("n2", recipientLevel);
-
-        for (Message message : List.of(
-                new Message.PrepareOk(1, 1, 0, false),
-                new Message.ConfirmViewOk(1),
-                new Message.CommitNumber(7, 1, 1))) {
-            assertThat(levels.tryWithholdMessage("n2", message))
-                    .as("%s", message)
-                    .isEqualTo(expectsWithholding);
-            assertThat(levels.pollWithheldRecipients()).isEqualTo(expectsWithholding ? List.of("n2") : List.of());
-        }
-
-        assertThat(levels.tryWithholdMessage("n2", new Message.StartViewChange()))
-                .isFalse();
-        assertThat(levels.pollWithheldRecipients()).isEmpty();
     }
 }

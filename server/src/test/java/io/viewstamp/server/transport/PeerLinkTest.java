@@ -4,27 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewstamp.protocol.ConnectionBudget;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
-import io.viewstamp.protocol.PeerHello.Purpose;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.security.Principal;
 import io.viewstamp.server.WireConnection;
 import io.viewstamp.server.netty.NettyRuntime;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.SocketTimeoutException;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A control connection to a mock peer. */
 class PeerLinkTest {
@@ -43,6 +44,7 @@ class PeerLinkTest {
                 new Transport.Settings(
                         "n1",
                         "127.0.0.1:1",
+                        FeatureLevel.CURRENT,
                         new ConnectionBudget(new ResourceBudget("connections", "n1", 1)),
                         new ResourceBudget("peer_queue_bytes", "n1", 1 << 20),
                         1 << 20,
@@ -63,12 +65,17 @@ class PeerLinkTest {
     }
 
     private WireConnection acceptAs(String nodeName) throws IOException {
+        return acceptAs(nodeName, FeatureLevel.PREVIOUS);
+    }
+
+    private WireConnection acceptAs(String nodeName, int featureLevel) throws IOException {
         WireConnection connection = new WireConnection(peerSocket.accept());
         assertThat(Hello.parseFrom(connection.readFrame()).getExpectedNodeName())
                 .isEqualTo("n2");
         connection.sendMessage(HelloReply.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setNodeName(nodeName)
+                .setFeatureLevel(featureLevel)
                 .build());
         return connection;
     }
@@ -115,57 +122,13 @@ class PeerLinkTest {
         assertThat(takeEvent()).isEqualTo("refused n2");
     }
 
-    /** An empty node of release 0.2.0 or earlier adopts the cluster id of any hello that expects its name. */
-    @Test
-    void firstHelloToARemovedNodeHasNoClusterId() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            CompletableFuture<OutboundHandshake.Outcome> outcome = connectToRemovedNode(socket);
-
-            Hello query = answerHello(socket, 0);
-
-            assertThat(query.getClusterId()).isZero();
-            assertThat(query.hasPeer()).isFalse();
-            assertThat(outcome.join()).isEqualTo(new OutboundHandshake.Failed(false));
-            socket.setSoTimeout(1);
-            assertThatThrownBy(socket::accept).isInstanceOf(SocketTimeoutException.class);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void nodeBelowThePreviousFeatureLevelReceivesNothing(int featureLevel) throws Exception {
+        try (WireConnection connection = acceptAs("n2", featureLevel)) {
+            assertThatThrownBy(connection::readFrame).isInstanceOf(EOFException.class);
         }
-    }
-
-    @Test
-    void removedNodeWithAClusterIdReceivesThePeerHello() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            CompletableFuture<OutboundHandshake.Outcome> outcome = connectToRemovedNode(socket);
-
-            assertThat(answerHello(socket, 7).hasPeer()).isFalse();
-            assertThat(answerHello(socket, 7).hasPeer()).isTrue();
-
-            assertThat(outcome.join()).isInstanceOf(OutboundHandshake.Accepted.class);
-        }
-    }
-
-    private CompletableFuture<OutboundHandshake.Outcome> connectToRemovedNode(ServerSocket socket) throws IOException {
-        socket.setSoTimeout(60_000);
-        CompletableFuture<OutboundHandshake.Outcome> outcome = new CompletableFuture<>();
-        Loop loop = transport.getControlLoop();
-        loop.execute(() -> {
-            transport.setClusterId(7);
-            transport.setRemoved("n3", true);
-            var _ = OutboundHandshake.start(
-                    transport, loop, "n3", "localhost:" + socket.getLocalPort(), Purpose.CONTROL, outcome::complete);
-        });
-        return outcome;
-    }
-
-    private static Hello answerHello(ServerSocket socket, long clusterId) throws IOException {
-        try (WireConnection connection = new WireConnection(socket.accept())) {
-            Hello hello = Hello.parseFrom(connection.readFrame());
-            connection.sendMessage(HelloReply.newBuilder()
-                    .setProtocolVersion(Limits.PROTOCOL_VERSION)
-                    .setClusterId(clusterId)
-                    .setNodeName("n3")
-                    .build());
-            return hello;
-        }
+        assertThat(takeEvent()).isEqualTo("refused n2");
     }
 
     private final class Recorder implements TransportListener {

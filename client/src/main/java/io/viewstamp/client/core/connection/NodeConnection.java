@@ -144,10 +144,6 @@ public final class NodeConnection {
         return roundTrips;
     }
 
-    public int getFeatureLevel() {
-        return featureLevel;
-    }
-
     public boolean hasOpenRequests() {
         return requests.size() > 0;
     }
@@ -531,6 +527,12 @@ public final class NodeConnection {
             fail(
                     FailureCode.HANDSHAKE_MISMATCH,
                     "protocol version is " + reply.getProtocolVersion() + ", expected " + Limits.PROTOCOL_VERSION);
+        } else if (FeatureLevel.negotiate(reply.getFeatureLevel()) < FeatureLevel.PREVIOUS) {
+            fail(
+                    FailureCode.HANDSHAKE_MISMATCH,
+                    "the node has feature_level=" + FeatureLevel.negotiate(reply.getFeatureLevel())
+                            + ", and this client needs at least " + FeatureLevel.PREVIOUS
+                            + "; upgrade the cluster first, or use a client of its release");
         } else if (!pool.acceptClusterId(reply.getClusterId())) {
             fail(
                     FailureCode.HANDSHAKE_MISMATCH,

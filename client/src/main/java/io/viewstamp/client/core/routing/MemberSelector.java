@@ -7,7 +7,6 @@ import static io.viewstamp.client.core.runtime.Durations.SECOND_NANOS;
 import io.viewstamp.client.core.connection.ConnectionPool;
 import io.viewstamp.client.core.connection.NodeConnection;
 import io.viewstamp.client.core.runtime.ClientRuntime;
-import io.viewstamp.protocol.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -191,9 +190,7 @@ public final class MemberSelector {
             if (!isHealthy(member, nowNanos)) {
                 continue;
             }
-            if (member.connection.isReady()
-                    && (unconnected != candidates.get(0)
-                            || (served && member.connection.getFeatureLevel() > FeatureLevel.INITIAL))) {
+            if (member.connection.isReady() && (unconnected != candidates.get(0) || served)) {
                 if (index > 0 && nowNanos >= preferredDialNanos) {
                     delayPreferredDial(nowNanos);
                     candidates.get(0).connection.ensureConnected(nowNanos);

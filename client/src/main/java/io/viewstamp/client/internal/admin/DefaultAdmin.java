@@ -9,7 +9,6 @@ import io.viewstamp.client.KeyRange;
 import io.viewstamp.client.Namespace;
 import io.viewstamp.client.Page;
 import io.viewstamp.client.ViewstampClient;
-import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.core.routing.AdminCall;
 import io.viewstamp.client.core.runtime.Durations;
 import io.viewstamp.client.core.runtime.Failures;
@@ -22,32 +21,21 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
-import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.FinishRestoreRequest;
 import io.viewstamp.protocol.ImportKeysRequest;
 import io.viewstamp.protocol.Limits;
-import io.viewstamp.protocol.NamespaceNames;
-import io.viewstamp.protocol.NodeStatus;
 import io.viewstamp.protocol.Route;
 import io.viewstamp.protocol.SetQuotaRequest;
 import io.viewstamp.protocol.StatusRequest;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Sends administrative requests, and composes backup and restore from them. Immutable. */
 public final class DefaultAdmin implements Admin {
-    private static final Logger LOG = LoggerFactory.getLogger(DefaultAdmin.class);
 
     private static final int BACKUP_PAGE_KEY_COUNT = 2000;
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(5);
@@ -99,27 +87,6 @@ public final class DefaultAdmin implements Admin {
         Blocking.call(() -> namespace.getRaw().execute(command));
     }
 
-    /** Checks the feature levels here, because a node of an earlier release does not. The catalog has no locks. */
-    @Override
-    public Route forceRecovery(String namespace) {
-        if (NamespaceNames.isValid(namespace)) {
-            ClusterStatus status = getLocalStatus();
-            List<String> outdatedNodes = status.getNodesList().stream()
-                    .filter(node -> !node.getState().equals("removed")
-                            || node.getName().equals(status.getCatalog().getPrimary()))
-                    .filter(node -> node.getFeatureLevel() <= FeatureLevel.INITIAL)
-                    .map(NodeStatus::getName)
-                    .toList();
-            if (!outdatedNodes.isEmpty()) {
-                throw ViewstampException.of(
-                        FailureCode.FAILED_PRECONDITION,
-                        "a forced recovery could give a lock a second holder, because the nodes " + outdatedNodes
-                                + " are reported with feature level 1; upgrade each node of version 0.1.0, or remove it if it is gone");
-            }
-        }
-        return Admin.super.forceRecovery(namespace);
-    }
-
     @Override
     public BackupProgress backupNamespace(String name, OutputStream output, Consumer<BackupProgress> progress)
             throws IOException {
@@ -160,9 +127,8 @@ public final class DefaultAdmin implements Admin {
     @Override
     public BackupProgress restoreNamespace(String name, int replicaCount, Path file, Consumer<BackupProgress> progress)
             throws IOException {
-        BackupFile.Summary verified = BackupFile.readBlocks(file, (block, blockProgress) -> {});
-        BackupProgress total = verified.total();
-        boolean hasAwaitedLocks = awaitLocksIfCatalogIsOutdated(name, verified.source());
+        BackupProgress total = verifyBackup(file);
+
         progress.accept(new BackupProgress(total.revision(), 0, 0));
         // A backup has no quota. One that nearly fills the default gets a margin for the accounting overhead and
         // growth.
@@ -183,49 +149,13 @@ public final class DefaultAdmin implements Admin {
             abortRestore(name, groupId, e);
             throw e;
         }
-        BackupSource.Builder source = imported.source().toBuilder();
-        if (hasAwaitedLocks) {
-            source.clearSuccessorDelayMillis();
-        }
         call(AdminRequest.newBuilder()
                 .setFinishRestore(FinishRestoreRequest.newBuilder()
                         .setNamespace(name)
                         .setGroupId(groupId)
                         .setBackupRevision(total.revision())
-                        .setSource(source)));
+                        .setSource(imported.source())));
         return total;
-    }
-
-    /**
-     * A group of feature level 1 accepts locks during its grant delay. Only a catalog of level 3 delays its activation
-     * instead, and any member of the catalog can become its primary. Returns true if it has waited.
-     */
-    private boolean awaitLocksIfCatalogIsOutdated(String name, BackupSource source) throws InterruptedIOException {
-        ClusterStatus status = getLocalStatus();
-        Map<String, Integer> levelsByNode = status.getNodesList().stream()
-                .filter(node -> !node.getState().equals("removed")
-                        || status.getCatalog().getMembersList().stream()
-                                .anyMatch(member -> member.getNode().equals(node.getName())))
-                .collect(Collectors.toMap(NodeStatus::getName, NodeStatus::getFeatureLevel));
-        if (levelsByNode.values().stream().allMatch(level -> level > FeatureLevel.INITIAL)
-                || status.getCatalog().getMembersList().stream()
-                        .allMatch(member -> levelsByNode.getOrDefault(member.getNode(), 0) >= 3)) {
-            return false;
-        }
-        long delayMillis = Math.max(
-                Limits.MAX_CANDIDATE_TTL_MILLIS,
-                Math.min(source.getSuccessorDelayMillis(), Limits.MAX_GRANT_DELAY_MILLIS));
-        LOG.warn(
-                "The restore of namespace {} starts in {} ms, once earlier locks have expired, because a node has feature level 1",
-                name,
-                delayMillis);
-        try {
-            Thread.sleep(delayMillis);
-            return true;
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the restore of namespace " + name + " was interrupted before any change");
-        }
     }
 
     /** A node that has not joined would report only itself, and no cluster id. */

@@ -3,7 +3,6 @@ package io.viewstamp.client.internal.concurrent;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.spi.IoThreads;
 import io.viewstamp.protocol.Failure;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -13,10 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A future that completes on the callback executor and refuses to block an I/O thread. */
 public class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T> {
-    /** How a node that supports only feature level 1 refuses a newer command or request. */
-    private static final Set<String> UNKNOWN_OPERATION_MESSAGES =
-            Set.of("command has no known body", "the request has no body that this node knows");
-
     /** Null to complete on the calling thread. */
     private final @Nullable Executor executor;
 
@@ -35,8 +30,7 @@ public class ClientFuture<T extends @Nullable Object> extends CompletableFuture<
         }
     }
 
-    public final void fail(Failure reported) {
-        Failure failure = explainUnknownOperation(reported);
+    public final void fail(Failure failure) {
         if (executor == null) {
             completeExceptionally(ViewstampException.from(failure));
         } else {
@@ -85,14 +79,6 @@ public class ClientFuture<T extends @Nullable Object> extends CompletableFuture<
     public final T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         checkWaitAllowed();
         return super.get(timeout, unit);
-    }
-
-    private static Failure explainUnknownOperation(Failure failure) {
-        return UNKNOWN_OPERATION_MESSAGES.contains(failure.getMessage())
-                ? failure.toBuilder()
-                        .setMessage(failure.getMessage() + "; a newer operation needs all nodes upgraded")
-                        .build()
-                : failure;
     }
 
     private void checkWaitAllowed() {

@@ -3,14 +3,17 @@ package io.viewstamp.server.control.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewstamp.management.GroupDescriptor;
+import io.viewstamp.management.Member;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceList;
 import io.viewstamp.protocol.RequestBinding;
 import io.viewstamp.server.control.cluster.Arguments;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.CatalogRequest;
@@ -63,20 +66,11 @@ public final class CatalogClient {
         CompletableFuture<RequestBinding> binding = readRecord(
                         CatalogRequest.newBuilder().setResolve(namespace).setBind(true),
                         context.scheduler().limitDeadline(deadlineNanos, CONTACT_TIMEOUT_MILLIS))
-                .thenApply(reply -> reply.hasBinding()
-                        ? reply.getBinding()
-                        : RequestBinding.newBuilder()
-                                .setGroupId(reply.getGroup().getGroupId())
-                                .build());
-        return Futures.recover(binding, failure -> {
-            // A primary of an earlier release does not report the past groups of a free name.
-            if (failure.getCode() == FailureCode.NAMESPACE_NOT_FOUND) {
-                return completedFuture(
-                        RequestBinding.newBuilder().setGroupId(Long.MAX_VALUE).build());
-            }
-            throw failure.explainIfRetryable(
-                    FailureCode.UNAVAILABLE, "nothing was changed: the catalog is not serving; see: viewstamp status");
-        });
+                .thenApply(Reply::getBinding);
+        return Futures.explainFailure(
+                binding,
+                FailureCode.UNAVAILABLE,
+                "nothing was changed: the catalog is not serving; see: viewstamp status");
     }
 
     /** Returns those of {@code groupIds} that no forced recovery or deletion has begun to replace. */
@@ -173,7 +167,7 @@ public final class CatalogClient {
             }
             CompletableFuture<Reply> reply = findPrimary(
                             context.scheduler().limitDeadline(deadlineNanos, CONTACT_TIMEOUT_MILLIS))
-                    .thenCompose(primary -> checkDeletion(primary).thenCompose(_ -> sendRequest(primary)));
+                    .thenCompose(this::sendRequest);
             return Futures.recover(
                     reply,
                     failure -> failure.getCode() == FailureCode.UNAVAILABLE
@@ -196,21 +190,23 @@ public final class CatalogClient {
             });
         }
 
-        private CompletableFuture<?> checkDeletion(String primary) {
-            return request.hasDeleteNamespace()
-                    ? OutdatedSeals.checkForwarding(
-                            context,
-                            request.getDeleteNamespace().getNamespace(),
-                            primary,
-                            outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION)
-                    : Futures.completeEmpty();
+        /** A catalog's primary of the previous release accepts older nodes, so this node applies the rule for it. */
+        private void checkNodeLevels(String primary) {
+            boolean replacesGroup = request.hasDeleteNamespace()
+                    || request.hasForceRecovery()
+                    || request.hasFinishRestore()
+                    || request.getCreateNamespace().getRestore();
+            Member member = context.directory().findMember(primary);
+            if (replacesGroup && (member == null || member.featureLevel() < FeatureLevel.CURRENT)) {
+                OutdatedNodes.requireNoUnsupportedNode(
+                        context,
+                        "a deletion, restore or forced recovery",
+                        outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
+            }
         }
 
         private CompletableFuture<Reply> sendRequest(String node) {
-            if (request.hasForceRecovery()) {
-                OutdatedCatalogGuard.checkForcedRecovery(
-                        context, node, outcomeUnknown ? FailureCode.OUTCOME_UNKNOWN : FailureCode.FAILED_PRECONDITION);
-            }
+            checkNodeLevels(node);
             long remainingMillis = context.scheduler().getRemainingMillis(deadlineNanos);
             // The primary has a shorter timeout, so that its reason arrives before this node's deadline.
             long primaryTimeoutMillis = remainingMillis - Math.min(remainingMillis / 10, 250);

@@ -9,6 +9,7 @@ import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.GroupClient;
 import io.viewstamp.server.control.cluster.GroupIds;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.Futures;
 import io.viewstamp.server.control.status.ClusterSurvey;
@@ -86,6 +87,7 @@ public final class CatalogRecovery {
         return ClusterSurvey.collect(context, List.of(catalog.groupId()))
                 .thenCompose(survey -> {
                     ForcedRecovery.checkNoPrimary(catalog, survey);
+                    OutdatedNodes.requireNoUnsupportedNode(context, "a forced recovery");
                     int replicaCount = Math.max(starter.getDefaultReplicaCount(), starter.getReplacementSize(catalog));
                     return proposer.runBallot(
                             generation,

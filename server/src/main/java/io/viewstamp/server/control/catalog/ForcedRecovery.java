@@ -13,6 +13,7 @@ import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.Call;
 import io.viewstamp.server.control.rpc.ControlProto.ExportKeys;
@@ -112,6 +113,7 @@ final class ForcedRecovery {
                     "namespace " + entry.namespace() + " was recovered by this request, and has been replaced since");
         }
         RequestHistory.checkBinding(entry, request, FailureCode.FAILED_PRECONDITION);
+        OutdatedNodes.requireNoUnsupportedNode(context, "a forced recovery");
         GroupDescriptor oldGroup = lifecycle.publishActiveGroup(entry);
         return checkNotServing(context, oldGroup)
                 .thenCompose(_ -> ClusterSurvey.collect(context, List.of(oldGroup.groupId())))

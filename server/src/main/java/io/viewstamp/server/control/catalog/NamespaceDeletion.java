@@ -14,6 +14,7 @@ import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.ActiveGroup;
@@ -99,11 +100,11 @@ final class NamespaceDeletion {
 
     /** A deletion that cannot proceed is not recorded, so it cannot take effect long after its caller's timeout. */
     private CompletableFuture<Empty> checkDeletable(Entry entry, long deadlineNanos) {
+        OutdatedNodes.requireNoUnsupportedNode(context, "a deletion");
         GroupDescriptor group = lifecycle.publishActiveGroup(entry);
         CompletableFuture<Long> serving = new GroupClient(context, group)
                 .readInfo(context.scheduler().limitDeadline(deadlineNanos, SERVING_CHECK_MILLIS))
                 .thenApply(info -> {
-                    OutdatedSeals.checkConfirmable(context, group, info);
                     checkLockDelay(entry.namespace(), info);
                     return info.getSuccessorDelayMillis();
                 });
@@ -286,7 +287,7 @@ final class NamespaceDeletion {
         long lockDelayMillis = entry.record().getActive().getActivation().getLockDelayMillis();
         return lifecycle
                 .writeToGroup(group, Command.newBuilder().setSeal(Empty.getDefaultInstance()))
-                .thenCompose(result -> OutdatedSeals.confirmWait(context, group, result.getNamespaceInfo()))
+                .thenApply(CommandResult::getNamespaceInfo)
                 .thenApply(info -> Seal.newBuilder()
                         .setRevision(info.getRevision())
                         .setRemainingWaitMillis(NamespaceLifecycle.addClockDrift(info.getLongestGrantTtlMillis()))

@@ -19,6 +19,7 @@ import io.viewstamp.server.control.catalog.CatalogStore.Entry;
 import io.viewstamp.server.control.cluster.ControlContext;
 import io.viewstamp.server.control.cluster.Descriptors;
 import io.viewstamp.server.control.cluster.GroupClient;
+import io.viewstamp.server.control.cluster.OutdatedNodes;
 import io.viewstamp.server.control.rpc.ControlException;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord;
 import io.viewstamp.server.control.rpc.ControlProto.NamespaceRecord.ActiveGroup;
@@ -99,6 +100,9 @@ final class NamespaceLifecycle {
                             + entry.namespace());
         }
         RequestHistory.checkBinding(entry, adminRequest, FailureCode.ALREADY_EXISTS);
+        if (request.getRestore()) {
+            OutdatedNodes.requireNoUnsupportedNode(context, "a restore");
+        }
         CompletableFuture<List<String>> chosen = request.getNodesCount() > 0
                 ? completedFuture(request.getNodesList())
                 : starter.chooseMembersWithRoom(
@@ -138,6 +142,7 @@ final class NamespaceLifecycle {
                 || !record.getPending().getImporting()) {
             throw createNoRestoreFailure(request.getGroupId());
         }
+        OutdatedNodes.requireNoUnsupportedNode(context, "a restore");
         // A deletion has waited for the leaders of all earlier groups of this name in this cluster, and for no others.
         BackupSource source = request.getSource();
         CompletableFuture<NamespaceRecord> knownSource =

@@ -59,7 +59,7 @@ final class SurvivingLogs {
      * lag acknowledged entries, above all after a restart.
      */
     static CompletableFuture<NamespaceInfo> describeLog(ControlContext context, String node, ReplicaState replica) {
-        OutdatedSeals.checkSurvivor(context, node, replica);
+
         NamespaceInfo committed = replica.getInfo();
         if (replica.getOpNumber() <= replica.getCommitNumber()) {
             return CompletableFuture.completedFuture(committed);
@@ -149,13 +149,7 @@ final class SurvivingLogs {
         CompletableFuture<DigestLogReply> digest = rpc.call(
                         node, Call.newBuilder().setDigestLog(range), NodeRpc.UPDATE_TIMEOUT_MILLIS)
                 .thenApply(Reply::getLogDigest);
-        return Futures.recover(digest, failure -> {
-            // A node of an earlier release does not know the call.
-            if (failure.getCode() == FailureCode.INVALID_ARGUMENT) {
-                return completedFuture(DigestLogReply.getDefaultInstance());
-            }
-            throw failure.explainIfRetryable(FailureCode.UNAVAILABLE, "cannot compare the surviving logs");
-        });
+        return Futures.explainFailure(digest, FailureCode.UNAVAILABLE, "cannot compare the surviving logs");
     }
 
     /** The length of a log proves nothing: a deposed primary holds other entries at the same op-numbers. */

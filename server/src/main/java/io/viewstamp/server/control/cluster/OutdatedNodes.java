@@ -1,11 +1,13 @@
 package io.viewstamp.server.control.cluster;
 
 import io.viewstamp.management.Member;
+import io.viewstamp.management.NodeIntent;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.server.control.rpc.ControlException;
 import java.util.List;
 
-/** Explains why nodes of an earlier release cannot join a group. */
+/** Refuses the operations that nodes of an earlier release would make unsafe, and names those nodes. */
 public final class OutdatedNodes {
     private OutdatedNodes() {}
 
@@ -23,6 +25,30 @@ public final class OutdatedNodes {
         List<Member> outdatedNodes = selectOutdatedNodes(nodes, groupLevel);
         if (!outdatedNodes.isEmpty()) {
             throw new ControlException(FailureCode.FAILED_PRECONDITION, describeUpgrade(outdatedNodes, groupLevel));
+        }
+    }
+
+    /**
+     * Fails while the last known level of a node is too low for a handshake with this node, unless that node is removed. Such
+     * nodes still serve each other, and they neither stop a replaced group nor report how long its locks last.
+     */
+    public static void requireNoUnsupportedNode(ControlContext context, String operation) {
+        requireNoUnsupportedNode(context, operation, FailureCode.FAILED_PRECONDITION);
+    }
+
+    public static void requireNoUnsupportedNode(ControlContext context, String operation, FailureCode failureCode) {
+        int minLevel = FeatureLevel.getMinNodeLevel(
+                context.requireMember(context.identity().name()).featureLevel());
+        List<String> nodes = selectOutdatedNodes(context.directory().getMembers(), minLevel).stream()
+                .filter(node -> node.intent() != NodeIntent.REMOVED)
+                .map(Member::name)
+                .toList();
+        if (!nodes.isEmpty()) {
+            throw new ControlException(
+                    failureCode,
+                    operation + " is refused while the nodes " + nodes + " have a feature_level below " + minLevel
+                            + "; start them with this release, or erase their data directories and run:"
+                            + " viewstamp node remove NAME");
         }
     }
 }

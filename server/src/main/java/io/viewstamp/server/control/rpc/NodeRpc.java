@@ -41,7 +41,7 @@ public final class NodeRpc {
 
         void onGossip(String sender, byte[] message);
 
-        CompletableFuture<Reply.Builder> onCall(String sender, Call call);
+        CompletableFuture<Reply.Builder> onCall(Call call);
     }
 
     private record PendingCall(String target, CompletableFuture<Reply> result) {}
@@ -157,7 +157,7 @@ public final class NodeRpc {
     private void runCall(String sender, long callId, Call call) {
         CompletableFuture<Reply.Builder> result = runningCallCount >= MAX_CALLS
                 ? CompletableFuture.failedFuture(createOverloadFailure())
-                : Futures.invoke(() -> receiver.onCall(sender, call));
+                : Futures.invoke(() -> receiver.onCall(call));
         runningCallCount++;
         Consumer<Reply.Builder> respond = reply -> {
             runningCallCount--;

@@ -177,24 +177,11 @@ public final class ClusterSurvey {
         return repliesByNode.containsKey(node);
     }
 
-    /** Returns false for a node of a release up to 0.2.0, which ignores the survey's gossip summary. */
-    boolean hasSentGossip(String node) {
-        return !repliesByNode
-                .getOrDefault(node, SurveyReply.getDefaultInstance())
-                .getGossipSummary()
-                .isEmpty();
-    }
-
-    /** A node of a release up to 0.2.0 never confirms a replica, and so reports none as unconfirmed. */
     List<Long> getConfirmedGroupIds(String node) {
         return getRunningReplicas(node).stream()
-                .filter(replica -> hasSentGossip(node) && !replica.getUnconfirmed())
+                .filter(replica -> !replica.getUnconfirmed())
                 .map(ReplicaState::getGroupId)
                 .toList();
-    }
-
-    boolean isDeleted(long groupId) {
-        return getLatestEpoch(groupId) == Long.MAX_VALUE;
     }
 
     /** Returns the replies by node name. */

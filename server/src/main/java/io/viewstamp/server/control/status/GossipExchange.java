@@ -60,12 +60,8 @@ public final class GossipExchange {
                             ByteString summary = Objects.requireNonNull(
                                             pulled.getReplies().get(node))
                                     .getGossipSummary();
-                            // A node of an earlier release sends no summary, and learns the state by flooding.
-                            return summary.isEmpty()
-                                    ? createEmptySurvey()
-                                    : createEmptySurvey()
-                                            .setGossipEntries(
-                                                    context.directory().encodeGossipDifferences(summary));
+                            return createEmptySurvey()
+                                    .setGossipEntries(context.directory().encodeGossipDifferences(summary));
                         }));
     }
 

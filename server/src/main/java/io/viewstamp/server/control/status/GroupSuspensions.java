@@ -168,23 +168,12 @@ public final class GroupSuspensions {
                         survey -> {
                             context.scheduler().schedule(REPEAT_DELAY_MILLIS, () -> polledNodes.remove(node));
                             if (survey.hasReplied(node)) {
-                                groupIds.stream().filter(survey::isDeleted).forEach(this::publishDeletion);
-                                if (survey.hasSentGossip(node) || groupIds.containsAll(unconfirmedGroupIds)) {
-                                    repliedNodes.add(node);
-                                }
+                                repliedNodes.add(node);
                                 survey.getConfirmedGroupIds(node).forEach(this::confirmGroup);
                                 checkMajority();
                             }
                         },
                         _ -> polledNodes.remove(node));
-    }
-
-    /** A node of a release up to 0.2.0 sends no gossip state in its reply, but reports the deletion of a surveyed group. */
-    private void publishDeletion(long groupId) {
-        GroupDescriptor group = context.directory().findDescriptor(groupId);
-        if (group != null) {
-            context.directory().publishDescriptor(group.toDeleted());
-        }
     }
 
     private void checkMajority() {

@@ -23,7 +23,6 @@ import io.viewstamp.server.control.rpc.ControlProto.Reply;
 import io.viewstamp.server.control.rpc.ControlProto.SurveyReply;
 import io.viewstamp.server.control.rpc.NodeRpc;
 import io.viewstamp.server.control.rpc.Scheduler;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Covers the replies of releases up to 0.2.0, which no node of the simulator sends. Of five nodes, n1 has restarted. */
+/** Of five nodes, n1 has restarted. */
 class GroupSuspensionsTest {
     private static final long GROUP_ID = 7;
     private static final List<String> MEMBERS = List.of("n1", "n2", "n3");
@@ -77,36 +76,6 @@ class GroupSuspensionsTest {
     @Test
     void confirmedMemberOfThisReleaseConfirmsTheGroup() {
         answerPoll("n2", createMemberReply().setGossipSummary(ByteString.copyFromUtf8("summary")));
-
-        assertThat(suspensions.isUnconfirmed(GROUP_ID)).isFalse();
-    }
-
-    @Test
-    void memberOfAnEarlierReleaseCountsOnlyTowardTheMajority() {
-        answerPoll("n2", createMemberReply());
-        assertThat(suspensions.isUnconfirmed(GROUP_ID)).isTrue();
-
-        answerPoll("n4", SurveyReply.newBuilder());
-        assertThat(suspensions.isUnconfirmed(GROUP_ID)).isFalse();
-    }
-
-    @Test
-    void nodeOfAnEarlierReleaseRevealsTheReplacement() {
-        SurveyReply.Builder reply = SurveyReply.newBuilder();
-        reply.addKnownEpochsBuilder().setGroupId(GROUP_ID).setEpoch(Long.MAX_VALUE);
-
-        answerPoll("n4", reply);
-
-        assertThat(group.deleted()).isTrue();
-    }
-
-    @Test
-    @ExpectedFailure("An upgraded member waits while half of the known nodes are dead, although all members run")
-    void upgradedMemberOfACompleteGroupServesAlthoughTheOtherNodesAreDead() {
-        nodeNames.add("n6");
-
-        answerPoll("n2", createMemberReply());
-        answerPoll("n3", createMemberReply());
 
         assertThat(suspensions.isUnconfirmed(GROUP_ID)).isFalse();
     }

@@ -27,7 +27,7 @@ class RollingUpgradeTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, d79eefa", "0.2.0, 6e2ff4e"})
+    @CsvSource("0.3.0, af4a3cea")
     void completesWithoutViolation(String version, String commit) throws IOException, InterruptedException {
         assumeTrue(runScript("git cat-file -e $1", commit) == 0, "the Git history lacks commit " + commit);
         Path release = Files.createDirectory(directory.resolve(version));

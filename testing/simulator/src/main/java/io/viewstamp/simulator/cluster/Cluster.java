@@ -25,13 +25,13 @@ public final class Cluster {
     public Cluster(Scheduler scheduler, SplittableRandom random) {
         this.scheduler = scheduler;
         network = new SimulatedNetwork(scheduler, random.split());
-        monitor = new ReplicaMonitor(scheduler, network::runsInitialRelease);
+        monitor = new ReplicaMonitor(scheduler, this::getFeatureLevel);
         nodeNames = IntStream.rangeClosed(1, random.nextInt(3, 8))
                 .mapToObj(number -> "n" + number)
                 .toList();
-        if (drawPercent(random, 20)) {
-            nodeNames.forEach(node -> network.setInitialRelease(node, drawPercent(random, 50)));
-        }
+        List<String> outdatedNodes = drawPercent(random, 20)
+                ? nodeNames.stream().filter(_ -> drawPercent(random, 50)).toList()
+                : List.of();
         if (drawPercent(random, 20)) {
             nodeNames.forEach(node -> network.limitPacketRate(node, drawLogUniform(random, 8_000, 100_000)));
         }
@@ -45,7 +45,13 @@ public final class Cluster {
                         "zone" + index % zoneCount,
                         listAddresses(),
                         replacementTimeout))
-                .map(identity -> new Machine(this, identity, options, random.split()))
+                .map(identity -> new Machine(
+                        this,
+                        identity,
+                        outdatedNodes.contains(identity.name())
+                                ? options.withFeatureLevel(FeatureLevel.PREVIOUS)
+                                : options,
+                        random.split()))
                 .toList();
         scheduler.printTrace("nodes=" + nodeNames + " replacementTimeout=" + replacementTimeout + " " + options);
     }
@@ -69,6 +75,10 @@ public final class Cluster {
                 2 * namespace.maxHistoryBytes(),
                 drawPercent(random, 50) ? 2 : NodeOptions.DEFAULT.spreadConnectionCount(),
                 FeatureLevel.CURRENT);
+    }
+
+    private int getFeatureLevel(String node) {
+        return machines.get(nodeNames.indexOf(node)).getFeatureLevel();
     }
 
     public void start() {

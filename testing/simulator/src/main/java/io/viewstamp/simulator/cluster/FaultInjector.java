@@ -160,15 +160,15 @@ public final class FaultInjector {
         }
     }
 
-    /** Restarts each node of the first release with the current one, at a random time within {@code periodNanos}. */
+    /** Restarts each node of the previous release with the current one, at a random time within {@code periodNanos}. */
     public void scheduleUpgrades(long periodNanos) {
         for (Machine machine : cluster.getMachines()) {
-            if (network.runsInitialRelease(machine.getName())) {
+            if (machine.needsUpgrade()) {
                 scheduler.schedule(random.nextLong(periodNanos), () -> {
                     scheduler.incrementCounter("fault.UPGRADE");
                     scheduler.printTrace("upgrade " + machine.getName());
                     injectFault(Fault.KILL, machine, drawMillisAsNanos(random, 20, 500));
-                    network.setInitialRelease(machine.getName(), false);
+                    machine.upgradeRelease();
                 });
             }
         }

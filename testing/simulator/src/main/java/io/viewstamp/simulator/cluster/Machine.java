@@ -1,5 +1,6 @@
 package io.viewstamp.simulator.cluster;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.ResourceBudget;
 import io.viewstamp.server.Node;
 import io.viewstamp.server.api.NodeIdentity;
@@ -37,6 +38,7 @@ final class Machine {
     private NodeOptions options;
     private @Nullable Instance instance;
     private Runnable afterNextStart = () -> {};
+    private int startedFeatureLevel;
     private long syncNanos;
     private long heapBytes = HEAP_BYTES;
     private long lowDiskEndNanos;
@@ -56,6 +58,20 @@ final class Machine {
 
     String getName() {
         return identity.name();
+    }
+
+    /** Returns the level of the running process, or else that of the last one. */
+    int getFeatureLevel() {
+        return startedFeatureLevel;
+    }
+
+    boolean needsUpgrade() {
+        return options.featureLevel() < FeatureLevel.CURRENT;
+    }
+
+    /** Takes effect at the next start. */
+    void upgradeRelease() {
+        options = options.withFeatureLevel(FeatureLevel.CURRENT);
     }
 
     SimulatedDisk getDisk() {
@@ -81,6 +97,7 @@ final class Machine {
 
     void start() {
         scheduler.printTrace("start " + getName());
+        startedFeatureLevel = options.featureLevel();
         restartingGracefully = false;
         cluster.getNetwork().setPowered(getName(), true);
         SimulatedProcess process = new SimulatedProcess(scheduler, getName(), random.split());

@@ -25,7 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Observes every replica, and checks after each step that the members of a group agree. */
@@ -37,7 +37,7 @@ public final class ReplicaMonitor {
     private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = 100 * Scheduler.MILLISECOND;
 
     private final Scheduler scheduler;
-    private final Predicate<String> runsInitialRelease;
+    private final ToIntFunction<String> nodeLevels;
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<String, byte[]> checkpointsByPosition = new HashMap<>();
     private final LossBudget lossBudget = new LossBudget();
@@ -65,8 +65,8 @@ public final class ReplicaMonitor {
         final LogPrefixInvariant logPrefix = new LogPrefixInvariant(commandsByOpNumber);
     }
 
-    ReplicaMonitor(Scheduler scheduler, Predicate<String> runsInitialRelease) {
-        this.runsInitialRelease = runsInitialRelease;
+    ReplicaMonitor(Scheduler scheduler, ToIntFunction<String> nodeLevels) {
+        this.nodeLevels = nodeLevels;
         this.scheduler = scheduler;
     }
 
@@ -221,23 +221,25 @@ public final class ReplicaMonitor {
         return groups.computeIfAbsent(groupId, _ -> new Group());
     }
 
-    private static boolean exceedsInitialLevel(byte[] command) {
+    private static int getRequiredLevel(byte[] command) {
         if (command.length == 0) {
-            return false;
+            return FeatureLevel.INITIAL;
         }
         try {
             LogEntry entry = LogEntry.parser().parseFrom(command, 1, command.length - 1);
-            return entry.hasFeatureLevel()
-                    || FeatureGate.getRequiredLevel(Request.newBuilder().setWrite(entry.getWrite()))
-                            > FeatureLevel.INITIAL;
+            return Math.max(
+                    entry.getFeatureLevel(),
+                    FeatureGate.getRequiredLevel(Request.newBuilder().setWrite(entry.getWrite())));
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError("a committed command is malformed", e);
         }
     }
 
     private void checkCommand(String node, long groupId, long opNumber, byte[] command) {
-        if (runsInitialRelease.test(node) && exceedsInitialLevel(command)) {
-            reportViolation(node + " runs the first release, and executed an entry of a later one in group " + groupId);
+        int nodeLevel = nodeLevels.applyAsInt(node);
+        if (nodeLevel < FeatureLevel.CURRENT && getRequiredLevel(command) > nodeLevel) {
+            reportViolation(node + " has feature level " + nodeLevel
+                    + ", and executed an entry of a higher one in group " + groupId);
         }
         byte[] expected = getGroup(groupId).commandsByOpNumber.putIfAbsent(opNumber, command);
         if (expected == null) {

@@ -27,7 +27,6 @@ public final class SimulatedNetwork {
     private final Map<String, Port> portsByHost = new HashMap<>();
     private final Map<String, PacketQueue> packetQueuesByHost = new HashMap<>();
     private final Set<String> poweredOffHosts = new HashSet<>();
-    private final Set<String> initialReleaseHosts = new HashSet<>();
 
     private record Port(List<SimulatedLoop> loops, Function<EventLoop, ConnectionHandler> handlerFactory) {}
 
@@ -112,19 +111,6 @@ public final class SimulatedNetwork {
         }
     }
 
-    /** Applies to later connections; see {@link InitialReleaseFilter}. */
-    public void setInitialRelease(String host, boolean initial) {
-        if (initial) {
-            initialReleaseHosts.add(host);
-        } else {
-            initialReleaseHosts.remove(host);
-        }
-    }
-
-    public boolean runsInitialRelease(String host) {
-        return initialReleaseHosts.contains(host);
-    }
-
     boolean isPowered(String host) {
         return !poweredOffHosts.contains(host);
     }
@@ -159,10 +145,8 @@ public final class SimulatedNetwork {
             } else if (port == null || !port.loops.getFirst().getProcess().isAlive()) {
                 loop.execute(() -> handler.onClosed(CloseCause.CLOSED_BY_REMOTE, "connection refused"));
             } else {
-                InitialReleaseFilter filter =
-                        runsInitialRelease(source) || runsInitialRelease(target) ? new InitialReleaseFilter() : null;
-                Socket client = new Socket(this, loop, target, true, filter);
-                Socket server = new Socket(this, Randomness.drawElement(random, port.loops), source, false, filter);
+                Socket client = new Socket(this, loop, target);
+                Socket server = new Socket(this, Randomness.drawElement(random, port.loops), source);
                 client.open(server, _ -> handler);
                 server.open(client, port.handlerFactory);
             }

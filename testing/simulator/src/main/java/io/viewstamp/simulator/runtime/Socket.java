@@ -29,11 +29,9 @@ final class Socket implements Connection {
     private final Queue<Segment> inFlight = new ArrayDeque<>();
     private final Queue<byte[]> received = new ArrayDeque<>();
     private List<byte[]> unflushed = new ArrayList<>();
-    private final boolean initiator;
-    private final @Nullable InitialReleaseFilter filter;
+
     private SimulatedLoop loop;
 
-    private boolean handshakeSent;
     private @Nullable Socket peer;
     private @Nullable ConnectionHandler handler;
     private int maxFrameBytes = INITIAL_MAX_FRAME_BYTES;
@@ -50,15 +48,9 @@ final class Socket implements Connection {
     /** {@code last} marks the end of the stream. */
     private record Segment(long arrivalNanos, List<byte[]> frames, boolean last) {}
 
-    Socket(
-            SimulatedNetwork network,
-            SimulatedLoop loop,
-            String remoteHost,
-            boolean initiator,
-            @Nullable InitialReleaseFilter filter) {
+    Socket(SimulatedNetwork network, SimulatedLoop loop, String remoteHost) {
         this.network = network;
-        this.initiator = initiator;
-        this.filter = filter;
+
         this.loop = loop;
         this.remoteHost = remoteHost;
         process = loop.getProcess();
@@ -88,28 +80,12 @@ final class Socket implements Connection {
     @Override
     public void send(byte[] buffer, int offset, int length) {
         if (!closed) {
-            byte[] frame = filterFrame(Arrays.copyOfRange(buffer, offset, offset + length));
+            byte[] frame = Arrays.copyOfRange(buffer, offset, offset + length);
             unflushed.add(frame);
             loop.chargeCpuTime(process.getCpuCosts().getFrameNanos(length));
             unconsumedBytes += frame.length;
             writable &= unconsumedBytes < network.getSendBufferBytes();
         }
-    }
-
-    private byte[] filterFrame(byte[] frame) {
-        if (filter == null) {
-            return frame;
-        }
-        if (!handshakeSent) {
-            handshakeSent = true;
-            return filter.removeFeatureLevel(frame, initiator);
-        }
-        String unknownType = network.runsInitialRelease(remoteHost) ? filter.findUnknownType(frame) : null;
-        if (unknownType != null) {
-            scheduler.reportFailure(new AssertionError(process.getHost() + " sent " + unknownType + " to " + remoteHost
-                    + ", which runs the first release"));
-        }
-        return frame;
     }
 
     @Override

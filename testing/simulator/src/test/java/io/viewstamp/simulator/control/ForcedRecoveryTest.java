@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
@@ -93,44 +91,8 @@ class ForcedRecoveryTest {
                 .isEqualTo(FailureCode.UNAVAILABLE);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"n1", "n2"})
-    void unconfirmedBackupKeepsAPrimaryOfAnEarlierReleaseFromServingAReplacedGroup(String outdatedNode) {
-        assertRefusalByOutdatedMembers(List.of(outdatedNode));
-    }
-
     @Test
-    @ExpectedFailure(
-            "Members of 0.2.0 or earlier serve their replaced group behind a partition if they are its majority")
-    void majorityOfAnEarlierReleaseRefusesClientsOfAReplacedGroup() {
-        assertRefusalByOutdatedMembers(List.of("n1", "n2"));
-    }
-
-    private static void assertRefusalByOutdatedMembers(List<String> outdatedNodes) {
-        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
-        cluster.run("n1", Requests.move("_catalog", "n3", "n4", "n5"));
-        upgradeNodes(cluster, FeatureLevel.CURRENT, "n3", "n4", "n5");
-        long groupId = createNamespaceAndKillMajority(cluster);
-        cluster.run("n3", Requests.forceRecovery("orders").setTimeoutMillis(100_000));
-        cluster.partition("n1", "n2");
-        outdatedNodes.forEach(node -> cluster.network.setInitialRelease(node, true));
-
-        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
-        cluster.runForMillis(1_000);
-
-        for (int attempt = 0; attempt < 10; attempt++) {
-            outdatedNodes.forEach(node -> cluster.getNode(node).clearSuspension(groupId));
-            cluster.runForMillis(1_000);
-            for (Request.Builder request : List.of(Requests.get("key"), Requests.put("key", "lost"))) {
-                assertThat(cluster.offer(groupId, List.of("n1", "n2"), request).hasFailure())
-                        .as("the replaced group refuses")
-                        .isTrue();
-            }
-        }
-    }
-
-    @Test
-    void primaryOfAnEarlierReleaseServesOnceItsRestartedBackupIsConfirmed() {
+    void primaryOfThePreviousReleaseServesOnceItsRestartedBackupIsConfirmed() {
         ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, "n1");
         cluster.run("n1", Requests.transferPrimary("default", "n1"));
         NamespaceStatus initial = cluster.getStatus("n1", "default");
@@ -142,78 +104,6 @@ class ForcedRecoveryTest {
 
         ScriptedCluster.requireSuccess(cluster.await(write));
         assertThat(cluster.getStatus("n1", "default").getView()).isEqualTo(initial.getView());
-    }
-
-    @Test
-    void recoveryIsNotForwardedToARemovedCatalogPrimaryOfFeatureLevelOne() {
-        ScriptedCluster cluster = ScriptedCluster.startInitialized(5, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
-        cluster.run("n1", Requests.resize("_catalog", 5));
-        cluster.run("n1", Requests.move("default", "n1", "n2", "n3"));
-        upgradeNodes(cluster, 2, "n1", "n2", "n3");
-        upgradeNodes(cluster, FeatureLevel.CURRENT, "n4");
-        cluster.getNode("n5").kill();
-        cluster.run("n4", Requests.remove("n5", false));
-        cluster.getNode("n5").start();
-        cluster.runForMillis(5_000);
-        List.of("n1", "n2").forEach(node -> cluster.getNode(node).restartEmpty());
-        cluster.runForMillis(10_000);
-        cluster.run("n4", Requests.transferPrimary("_catalog", "n5"));
-
-        assertThat(cluster.runExpectingFailure(
-                        "n4", Requests.forceRecovery("default"), FailureCode.FAILED_PRECONDITION))
-                .contains("[n5]", "upgrade");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void upgradedSurvivorRefusesACatalogPrimaryThatWouldNotWaitForLocks(int catalogLevel) {
-        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
-        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
-        upgradeNodes(cluster, FeatureLevel.CURRENT, "n3");
-        upgradeNodes(cluster, catalogLevel, "n4", "n5", "n6");
-        long groupId = createNamespaceAndKillMajority(cluster);
-
-        assertThat(cluster.runExpectingFailure(
-                        "n4",
-                        Requests.forceRecovery("orders").setTimeoutMillis(100_000),
-                        FailureCode.FAILED_PRECONDITION))
-                .contains("n1, n2", "upgrade");
-
-        List.of("n1", "n2").forEach(node -> cluster.getNode(node).start());
-        cluster.waitUntilHealthy("default", "orders");
-        assertThat(cluster.getValues(groupId, "key")).containsExactly("value");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void recoveryIsNotForwardedToACatalogPrimaryThatWouldNotWaitForLocks(int catalogLevel) {
-        ScriptedCluster cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(1));
-        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
-        upgradeNodes(cluster, FeatureLevel.CURRENT, "n3");
-        upgradeNodes(cluster, catalogLevel, "n4", "n5", "n6");
-        long groupId = createNamespaceAndKillMajority(cluster);
-
-        assertThat(cluster.runExpectingFailure(
-                        "n3",
-                        Requests.forceRecovery("orders").setTimeoutMillis(100_000),
-                        FailureCode.FAILED_PRECONDITION))
-                .contains("n1, n2", "upgrade");
-
-        assertThat(cluster.getStatus("n3", "orders").getGroupId()).isEqualTo(groupId);
-        upgradeNodes(cluster, 2, "n4", "n5", "n6");
-        List.of("n1", "n2").forEach(node -> cluster.run("n3", Requests.remove(node, false)));
-        long newGroupId =
-                cluster.run("n3", Requests.forceRecovery("orders")).getRoute().getGroupId();
-        assertThat(cluster.getValues(newGroupId, "key")).containsExactly("value");
-    }
-
-    private static void upgradeNodes(ScriptedCluster cluster, int featureLevel, String... nodes) {
-        for (String node : nodes) {
-            cluster.getNode(node).setFeatureLevel(featureLevel);
-            cluster.getNode(node).kill();
-            cluster.getNode(node).start();
-            cluster.runForMillis(3_000);
-        }
     }
 
     @Test

@@ -14,13 +14,11 @@ import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.MemberStatus;
 import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.PutRequest;
-import io.viewstamp.protocol.RenewSessionsRequest;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
-import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.runtime.Scheduler;
 import io.viewstamp.testsupport.ExpectedFailure;
@@ -457,58 +455,6 @@ class LockReplacementTest {
                 .isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"n1, false", "n1, true", "n2, false", "n2, true"})
-    void forcedRecoveryAtFeatureLevelOneRespectsARenewalByABrieflyReturningMember(
-            String returningNode, boolean isPaused) {
-        cluster = ScriptedCluster.startInitialized(7, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL));
-        cluster.run("n1", Requests.move("_catalog", "n4", "n5", "n6"));
-        for (String node : List.of("n1", "n2", "n3", "n4", "n5", "n6")) {
-            cluster.getNode(node).setFeatureLevel(FeatureLevel.CURRENT);
-            cluster.getNode(node).kill();
-            cluster.getNode(node).start();
-            cluster.runForMillis(3_000);
-        }
-        long oldGroupId = cluster.run("n1", Requests.create("orders", "n1", "n2", "n3"))
-                .getRoute()
-                .getGroupId();
-        ttlMillis = Limits.MAX_CANDIDATE_TTL_MILLIS;
-        Request.Builder renewal = Request.newBuilder()
-                .setRenewSessions(RenewSessionsRequest.newBuilder()
-                        .addSessions(SessionRef.newBuilder().setSessionId(nextLeaseId)));
-        long expiryMillis = cluster.getNowMillis() + ttlMillis;
-        assertThat(tryLock(oldGroupId, "truck/%x")).isTrue();
-        cluster.runForMillis(1_000);
-        cluster.getNode("n3").kill();
-        if (isPaused) {
-            cluster.getNode(returningNode).pause(50_000);
-        } else {
-            cluster.partition(returningNode);
-        }
-        cluster.runForMillis(15_000);
-        CompletableFuture<Response> recovery =
-                cluster.sendAdmin("n4", Requests.forceRecovery("orders").setTimeoutMillis(100_000));
-        cluster.runForMillis(35_000);
-
-        cluster.partition();
-        cluster.runForMillis(5_000);
-        if (cluster.offer(oldGroupId, List.of("n1", "n2"), renewal).hasRenewSessions()) {
-            expiryMillis = cluster.getNowMillis() + ttlMillis;
-        }
-        cluster.getNode(returningNode).kill();
-
-        // A view change during the wait aborts the recovery.
-        if (cluster.await(recovery).hasFailure()) {
-            recovery = cluster.sendAdmin("n4", Requests.forceRecovery("orders").setTimeoutMillis(100_000));
-        }
-        long groupId = ScriptedCluster.requireSuccess(cluster.await(recovery))
-                .getAdmin()
-                .getRoute()
-                .getGroupId();
-        cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
-        assertThat(cluster.getNowMillis()).as("the time of the second lock").isGreaterThan(expiryMillis);
-    }
-
     @Test
     void lockDelayOutlastsARestartAndADeletion() {
         long groupId = restoreEmptyBackup(TTL_MILLIS);
@@ -590,122 +536,6 @@ class LockReplacementTest {
         assertThat(cluster.getStatus("n1", "orders").getFeatureLevel()).isEqualTo(FeatureLevel.INITIAL);
         assertThat(tryLock(groupId, "truck/%x")).isTrue();
         assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
-    }
-
-    @Test
-    void restoreAtFeatureLevelOneWaitsForLocks() {
-        cluster = ScriptedCluster.startInitialized(3, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL));
-        long startMillis = cluster.getNowMillis();
-
-        long groupId = restoreEmptyBackup();
-
-        cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
-        assertThat(cluster.getNowMillis() - startMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
-    }
-
-    @Test
-    void upgradedPrimaryDelaysItsActivationByACatalogOfAnEarlierRelease() {
-        cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL));
-        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
-        cluster.getNode("n4").setFeatureLevel(FeatureLevel.CURRENT);
-        cluster.getNode("n4").kill();
-        cluster.getNode("n4").start();
-        cluster.runForMillis(3_000);
-        long groupId = cluster.run("n1", Requests.startRestore("orders", "n4", "n5", "n6"))
-                .getRoute()
-                .getGroupId();
-        var _ = cluster.sendAdmin(
-                "n1",
-                AdminRequest.newBuilder()
-                        .setFinishRestore(FinishRestoreRequest.newBuilder()
-                                .setNamespace("orders")
-                                .setGroupId(groupId)));
-        // Unlike an earlier release, the simulated catalog waits before its commit, so only the time after that counts.
-        cluster.waitUntil(
-                "the catalog has committed",
-                () -> cluster.resolve("n1", "orders").hasRoute());
-        long commitMillis = cluster.getNowMillis();
-
-        cluster.waitUntil("the lock is granted", () -> tryLock(groupId, "truck/%x"));
-
-        assertThat(cluster.getNowMillis() - commitMillis).isGreaterThan(Limits.MAX_CANDIDATE_TTL_MILLIS);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"n1", "n2"})
-    void deletionOfANamespaceWithSessionsIsRefusedWhileNoMemberIsUpgraded(String upgradedNode) {
-        long groupId = createNamespaceDuringUpgrade(upgradedNode);
-        ttlMillis = 10_000;
-        assertThat(tryLock(groupId, "truck/%x")).isTrue();
-
-        assertThat(cluster.runExpectingFailure(
-                        upgradedNode, Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
-                .contains("upgrade");
-
-        cluster.runForMillis(2 * ttlMillis);
-        cluster.run(upgradedNode, Requests.delete("orders"));
-    }
-
-    @Test
-    void deletionIsNotForwardedToAnOutdatedCatalogWhileTheSessionCountIsUnknown() {
-        long groupId = createNamespaceDuringUpgrade("n2");
-        assertThat(tryLock(groupId, "truck/%x")).isTrue();
-        cluster.network.blockLink("n2", "n4", 6 * Scheduler.SECOND);
-
-        assertThat(cluster.runExpectingFailure("n2", Requests.delete("orders"), FailureCode.UNAVAILABLE))
-                .contains("upgrade the catalog's primary n1");
-
-        cluster.runForMillis(10_000);
-        assertThat(tryLock(groupId, "other/%x")).as("the group is not sealed").isTrue();
-    }
-
-    @Test
-    void deletionIsNotForwardedToAnOutdatedCatalogWhileAnOutdatedMemberCouldBecomePrimary() {
-        assertThat(tryLock(createNamespaceDuringUpgrade("n4"), "truck/%x")).isTrue();
-
-        assertThat(cluster.runExpectingFailure("n4", Requests.delete("orders"), FailureCode.FAILED_PRECONDITION))
-                .contains("upgrade the catalog's primary n1");
-    }
-
-    @Test
-    void deletionUnderAnOutdatedPrimaryWaitsUntilAnUpgradedMemberHasExecutedTheSeal() {
-        long groupId = createNamespaceDuringUpgrade("n1", "n6");
-        ttlMillis = 10_000;
-        assertThat(tryLock(groupId, "truck/%x")).isTrue();
-        List.of("n4", "n5").forEach(node -> cluster.network.blockLink(node, "n6", 40 * Scheduler.SECOND));
-
-        assertThat(measureDeletionMillis()).isGreaterThan(40_000);
-    }
-
-    @Test
-    void lostNamespaceWithSessionsIsReplacedOnlyOnceItsSurvivorIsUpgraded() {
-        assertThat(tryLock(createNamespaceDuringUpgrade("n1"), "truck/%x")).isTrue();
-        restartPrimaryAsOnlySurvivor();
-
-        for (AdminRequest.Builder request : List.of(Requests.forceRecovery("orders"), Requests.delete("orders"))) {
-            assertThat(cluster.runExpectingFailure("n1", request, FailureCode.FAILED_PRECONDITION))
-                    .contains("upgrade", "n4");
-        }
-
-        cluster.getNode("n4").setFeatureLevel(FeatureLevel.CURRENT);
-        restartPrimaryAsOnlySurvivor();
-        assertThat(measureDeletionMillis()).isGreaterThan(TTL_MILLIS);
-    }
-
-    /** The primary of the catalog is n1, and that of the namespace n4. */
-    private long createNamespaceDuringUpgrade(String... upgradedNodes) {
-        cluster = ScriptedCluster.startInitialized(6, 1, NodeOptions.DEFAULT.withFeatureLevel(2));
-        cluster.run("n1", Requests.move("_catalog", "n1", "n2", "n3"));
-        for (String node : upgradedNodes) {
-            cluster.getNode(node).setFeatureLevel(FeatureLevel.CURRENT);
-            cluster.getNode(node).kill();
-            cluster.getNode(node).start();
-            cluster.runForMillis(3_000);
-        }
-        cluster.run("n1", Requests.transferPrimary("_catalog", "n1"));
-        return cluster.run("n1", Requests.create("orders", "n4", "n5", "n6"))
-                .getRoute()
-                .getGroupId();
     }
 
     @Test

@@ -2,9 +2,6 @@ package io.viewstamp.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.protocol.FailureCode;
-import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,32 +40,6 @@ class MissedEpochSurvivorTest {
         List.of("n2", "n3", "n4", "n5").forEach(node -> cluster.getNode(node).kill());
         cluster.getNode("n1").start();
 
-        assertThat(cluster.getValues(forceRecovery(), "key")).containsExactly("new");
-    }
-
-    @Test
-    void survivorRefusesTheForcedRecoveryOfAnOutdatedCatalog() {
-        cluster = ScriptedCluster.startInitialized(8, 1, NodeOptions.DEFAULT.withFeatureLevel(2));
-        cluster.put(createNamespace("n1", "n2", "n3"), "key", "new");
-        cluster.getNode("n1").kill();
-        cluster.run("n8", Requests.move("orders", "n1", "n2", "n3", "n4", "n5"));
-        cluster.runForMillis(1_000);
-        List.of("n2", "n3", "n4", "n5").forEach(node -> cluster.getNode(node).kill());
-        cluster.getNode("n1").setFeatureLevel(FeatureLevel.CURRENT);
-        cluster.getNode("n1").start();
-        cluster.runForMillis(10_000);
-
-        assertThat(cluster.runExpectingFailure("n8", Requests.forceRecovery("orders"), FailureCode.FAILED_PRECONDITION))
-                .contains("upgrade the catalog's primary");
-
-        for (String node : List.of("n6", "n7", "n8")) {
-            cluster.getNode(node).setFeatureLevel(FeatureLevel.CURRENT);
-            cluster.getNode(node).kill();
-            cluster.getNode(node).start();
-            cluster.runForMillis(3_000);
-        }
-        // A restarted member serves only once it has reached a majority of the nodes.
-        cluster.addNode("n9", List.of("n8"));
         assertThat(cluster.getValues(forceRecovery(), "key")).containsExactly("new");
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.NamespaceStatus;
 import io.viewstamp.protocol.Request;
@@ -38,8 +39,8 @@ class QuotaChangeTest {
     }
 
     @Test
-    void changeIsRefusedWhileAMemberRunsTheFirstRelease() {
-        ScriptedCluster cluster = ScriptedCluster.startWithMixedReleases(1, "n3");
+    void changeIsRefusedAtFeatureLevelOne() {
+        ScriptedCluster cluster = ScriptedCluster.startWithGroupLevel(3, 1, FeatureLevel.INITIAL);
         cluster.waitUntilHealthy("default");
         NamespaceStatus group = cluster.getStatus("n1", "default");
 

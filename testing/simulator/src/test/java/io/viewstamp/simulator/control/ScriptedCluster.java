@@ -11,6 +11,7 @@ import io.viewstamp.protocol.ClusterStatus;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.InitRequest;
 import io.viewstamp.protocol.Limits;
@@ -45,6 +46,7 @@ import java.util.stream.IntStream;
 /** Simulated nodes n1, n2, ..., and a client that sends each request to a chosen node, without retries. */
 public final class ScriptedCluster {
     static final long CLUSTER_ID = 42;
+    private static final String ABSENT_NODE = "absent";
 
     public final Scheduler scheduler;
     public final SimulatedNetwork network;
@@ -96,13 +98,36 @@ public final class ScriptedCluster {
         return initCluster(new ScriptedCluster(scheduler, nodeCount, seed, nodeOptions));
     }
 
-    /** Returns three initialized nodes, of which {@code initialReleaseNode} announces feature level 1. */
-    public static ScriptedCluster startWithMixedReleases(long seed, String initialReleaseNode) {
+    /** Returns three initialized nodes, of which {@code previousReleaseNode} announces the previous feature level. */
+    public static ScriptedCluster startWithMixedReleases(long seed, String previousReleaseNode) {
         ScriptedCluster cluster = new ScriptedCluster(3, seed);
-        cluster.network.setInitialRelease(initialReleaseNode, true);
-        cluster.getNode(initialReleaseNode).restartEmpty();
+        cluster.getNode(previousReleaseNode).setFeatureLevel(FeatureLevel.PREVIOUS);
+        cluster.getNode(previousReleaseNode).restartEmpty();
         cluster.runForMillis(500);
         return initCluster(cluster);
+    }
+
+    /**
+     * Returns nodes of the current release whose groups stay at {@code groupLevel}, because the further node
+     * {@link #ABSENT_NODE} had that level and has not been started since a full stop.
+     */
+    public static ScriptedCluster startWithGroupLevel(int nodeCount, long seed, int groupLevel) {
+        ScriptedCluster cluster = startInitialized(nodeCount, seed, NodeOptions.DEFAULT.withFeatureLevel(groupLevel));
+        cluster.addNode(ABSENT_NODE, List.of("n1"));
+        cluster.runForMillis(2_000);
+        cluster.nodes.values().forEach(ScriptedNode::kill);
+        cluster.nodes.remove(ABSENT_NODE);
+        for (ScriptedNode node : cluster.nodes.values()) {
+            node.setFeatureLevel(FeatureLevel.CURRENT);
+            node.start();
+        }
+        cluster.runForMillis(10_000);
+        return cluster;
+    }
+
+    /** Lets the groups of {@link #startWithGroupLevel} raise their level. */
+    public void removeAbsentNode() {
+        run("n1", Requests.remove(ABSENT_NODE, false));
     }
 
     private static ScriptedCluster initCluster(ScriptedCluster cluster) {

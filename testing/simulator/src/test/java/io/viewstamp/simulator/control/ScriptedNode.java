@@ -4,15 +4,12 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.replication.ProtocolEvent;
 import io.viewstamp.replication.ReplicaReport;
 import io.viewstamp.server.Node;
-import io.viewstamp.server.api.ControlPlane;
-import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.NodeIdentity;
 import io.viewstamp.server.api.NodeObserver;
 import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.NodeBudget;
 import io.viewstamp.server.budget.ResourceLimits;
-import io.viewstamp.server.control.ClusterController;
 import io.viewstamp.simulator.disk.SimulatedDisk;
 import io.viewstamp.simulator.runtime.CpuCosts;
 import io.viewstamp.simulator.runtime.Scheduler;
@@ -20,14 +17,12 @@ import io.viewstamp.simulator.runtime.SimulatedNodeRuntime;
 import io.viewstamp.simulator.runtime.SimulatedProcess;
 import io.viewstamp.storage.StorageOptions;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -235,19 +230,6 @@ public final class ScriptedNode {
     /** Delays what this process sends to {@code host} on its current connections, even beyond its own end. */
     public void stallConnections(String host, long durationMillis) {
         process.stallConnections(List.of(host), 100, durationMillis * Scheduler.MILLISECOND);
-    }
-
-    /** Imitates a release up to 0.2.0, which suspends no replica. Lasts until the group's next change. */
-    void clearSuspension(long groupId) {
-        CompletableFuture<ControlPlane> controlPlane = node.queryControlPlane(CompletableFuture::completedFuture);
-        cluster.runForMillis(100);
-        try {
-            Field field = ClusterController.class.getDeclaredField("dataPlane");
-            field.setAccessible(true);
-            ((DataPlane) field.get(controlPlane.resultNow())).setSuspension(groupId, null);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot read ClusterController.dataPlane", e);
-        }
     }
 
     /** While {@code failing} is true, every stored replica throws before its first report. */

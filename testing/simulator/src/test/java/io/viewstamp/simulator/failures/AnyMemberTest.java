@@ -260,9 +260,8 @@ class AnyMemberTest extends ScriptedFailureTest {
         assertThat(cluster.getNode(primary).getBudget().getBuffers().getUsed()).isZero();
     }
 
-    /** The simulated network fails the test if a node of the first release is sent a message that it cannot decode. */
     @Test
-    void watchLeavesAFormerPrimaryWhileAMemberRunsTheFirstRelease() {
+    void watchLeavesAFormerPrimaryWhileAMemberRunsThePreviousRelease() {
         cluster = ScriptedCluster.startWithMixedReleases(seed, "n1");
         client = new ScriptedClient(cluster, "worker");
         cluster.run("n2", Requests.create("mixed"));
@@ -276,7 +275,7 @@ class AnyMemberTest extends ScriptedFailureTest {
 
         cluster.runForMillis(100);
         assertThat(eventRevisions).containsExactly(revision);
-        assertThat(client.await(mixed.getInfoAsync()).getFeatureLevel()).isEqualTo(FeatureLevel.INITIAL);
+        assertThat(client.await(mixed.getInfoAsync()).getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
     }
 
     @Test

@@ -32,7 +32,6 @@ import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.replication.ProtocolEvent;
-import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskSpace;
 import io.viewstamp.server.budget.ResourceLimits;
 import io.viewstamp.simulator.control.ScriptedCluster;
@@ -1111,7 +1110,7 @@ class MemoryPressureTest extends ScriptedFailureTest {
     @ParameterizedTest
     @EnumSource
     void nodesThatAnEarlierReleaseFilledAreUpgradedWithTheSameHeap(StateKind kind) {
-        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        startClusterWithGroupLevel(2);
         String value = VALUE.substring(19_000);
         client.put("probe", value);
         fillAsEarlierRelease(kind);
@@ -1127,12 +1126,13 @@ class MemoryPressureTest extends ScriptedFailureTest {
             client.startCalls(50, 10, _ -> client.namespace.putAsync("probe", value))
                     .forEach(client::await);
             node.setLimits(LIMITS);
-            node.setFeatureLevel(FeatureLevel.CURRENT);
+
             node.start();
             cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
             client.startCalls(50, 10, _ -> client.namespace.putAsync("probe", value))
                     .forEach(client::await);
         }
+        cluster.removeAbsentNode();
         cluster.waitUntil(
                 "the feature level has risen",
                 () -> client.await(client.namespace.getInfoAsync()).getFeatureLevel() == FeatureLevel.CURRENT);

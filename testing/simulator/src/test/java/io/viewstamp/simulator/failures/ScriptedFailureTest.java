@@ -42,6 +42,11 @@ abstract class ScriptedFailureTest {
         connectClient();
     }
 
+    void startClusterWithGroupLevel(int groupLevel) {
+        cluster = ScriptedCluster.startWithGroupLevel(3, seed, groupLevel);
+        connectClient();
+    }
+
     private void connectClient() {
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
         client = new ScriptedClient(cluster, "worker");

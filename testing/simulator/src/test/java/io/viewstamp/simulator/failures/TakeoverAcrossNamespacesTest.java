@@ -6,7 +6,6 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
-import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.Requests;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.testsupport.ExpectedFailure;
@@ -126,7 +125,7 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void oneProcessWinsAfterAFirstJoinWithAnEndedSession(int featureLevel) {
-        startCluster(NodeOptions.DEFAULT.withFeatureLevel(featureLevel));
+        startClusterWithGroupLevel(featureLevel);
         ScriptedClient other = new ScriptedClient(cluster, "other");
         Session revoked = openSession(client, ScriptedClient.NAMESPACE);
         other.await(other.namespace.revokeSessionAsync(revoked.getId()));
@@ -145,7 +144,7 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
 
     @Test
     void successorWinsAfterRefusedConcurrentJoinsAtLevelTwo() {
-        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        startClusterWithGroupLevel(2);
         cluster.run(primary, Requests.create(OTHER_NAMESPACE));
         List<String> namespaces = List.of(ScriptedClient.NAMESPACE, OTHER_NAMESPACE);
         ScriptedClient successor = new ScriptedClient(cluster, "successor");
@@ -177,7 +176,7 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     @Test
     @ExpectedFailure("Below feature level 3, a successor whose first join finds its session ended can be replaced")
     void successorWinsAfterAFirstJoinWithAnEndedSessionAtLevelTwo() {
-        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        startClusterWithGroupLevel(2);
         assertTakeoverAfterEndedSession();
     }
 
@@ -202,7 +201,7 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     @Test
     @ExpectedFailure("Below feature level 3, a predecessor's join in a further namespace can displace its successor")
     void predecessorDisplacesNobodyInAFurtherNamespaceAtLevelTwo() {
-        startCluster(NodeOptions.DEFAULT.withFeatureLevel(2));
+        startClusterWithGroupLevel(2);
         assertTakeoverInFurtherNamespace();
     }
 
@@ -233,7 +232,7 @@ class TakeoverAcrossNamespacesTest extends ScriptedFailureTest implements ShardL
     }
 
     private void assertTakeoverDuringPendingFirstJoin(int featureLevel, boolean isReplacementDelivered) {
-        cluster = ScriptedCluster.startInitialized(6, seed, NodeOptions.DEFAULT.withFeatureLevel(featureLevel));
+        cluster = ScriptedCluster.startWithGroupLevel(6, seed, featureLevel);
         cluster.waitUntilHealthy(ScriptedClient.NAMESPACE);
         List<String> routingNodes = cluster.getNodeNames().subList(0, 3);
         List<String> billingNodes = cluster.getNodeNames().subList(3, 6);

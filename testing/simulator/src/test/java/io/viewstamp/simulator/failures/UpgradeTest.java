@@ -2,7 +2,6 @@ package io.viewstamp.simulator.failures;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewstamp.client.KeyRange;
 import io.viewstamp.protocol.AdminRequest;
 import io.viewstamp.protocol.CreateNamespaceRequest;
 import io.viewstamp.protocol.Failure;
@@ -13,52 +12,24 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.ResizeNamespaceRequest;
 import io.viewstamp.protocol.StatusRequest;
 import io.viewstamp.protocol.TransferPrimaryRequest;
-import io.viewstamp.replication.ProtocolEvent;
-import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.simulator.control.ScriptedCluster;
 import io.viewstamp.simulator.control.ScriptedNode;
 import io.viewstamp.simulator.runtime.Scheduler;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A node that gossips feature level 1 stands for the first release. */
+/** A node that announces the previous feature level stands for the previous release. */
 class UpgradeTest extends ScriptedFailureTest {
-    private static final NodeOptions FIRST_RELEASE = NodeOptions.DEFAULT.withFeatureLevel(FeatureLevel.INITIAL);
-
-    @Test
-    void formerPrimaryAtLevelOneRedirectsWatchesInsteadOfStartingReadRounds() {
-        startCluster(FIRST_RELEASE);
-        List<Long> eventRevisions = new ArrayList<>();
-        client.await(
-                client.namespace.watchAsync(KeyRange.prefix("key"), 0, event -> eventRevisions.add(event.revision())));
-        // Otherwise the client would move its watch to the new primary by itself.
-        client.disconnectFrom(backups, 8_000);
-
-        cluster.run(
-                primary,
-                AdminRequest.newBuilder()
-                        .setTransferPrimary(TransferPrimaryRequest.newBuilder()
-                                .setNamespace(ScriptedClient.NAMESPACE)
-                                .setNode(backups.getFirst())));
-        cluster.runForMillis(15_000);
-        long revision = client.put("key", "value");
-        cluster.runForMillis(1_000);
-
-        assertThat(cluster.getNode(primary).countEvents(ProtocolEvent.BACKUP_STARTED_READS))
-                .isZero();
-        assertThat(eventRevisions).containsExactly(revision);
-    }
 
     @Test
     void levelWaitsForNodesOutsideTheGroupAndThenExcludesOutdatedOnes() {
         startMixedCluster();
-        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.INITIAL);
+        assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
 
         restartWithLevel("n5", FeatureLevel.CURRENT);
         assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.CURRENT);
 
-        restartWithLevel("n5", FeatureLevel.INITIAL);
+        restartWithLevel("n5", FeatureLevel.PREVIOUS);
         for (AdminRequest.Builder request : List.of(
                 AdminRequest.newBuilder()
                         .setMoveNamespace(MoveNamespaceRequest.newBuilder()
@@ -91,7 +62,7 @@ class UpgradeTest extends ScriptedFailureTest {
                     node + " is the primary",
                     () -> !cluster.await(cluster.send("n4", transfer)).hasFailure());
             cluster.runForMillis(10_000);
-            assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.INITIAL);
+            assertThat(getGroupLevel("orders")).isEqualTo(FeatureLevel.PREVIOUS);
         }
     }
 
@@ -107,7 +78,7 @@ class UpgradeTest extends ScriptedFailureTest {
             upgraded.stallConnections("n2", 8_000);
         }
         upgraded.kill();
-        cluster.network.setInitialRelease("n1", false);
+        upgraded.setFeatureLevel(FeatureLevel.CURRENT);
         upgraded.start();
         cluster.runForMillis(10_000);
         assertThat(getGroupLevel(ScriptedClient.NAMESPACE)).isEqualTo(FeatureLevel.CURRENT);
@@ -122,7 +93,7 @@ class UpgradeTest extends ScriptedFailureTest {
         cluster = ScriptedCluster.startInitialized(3, seed);
         cluster.addNode("n4", List.of("n1"));
         cluster.addNode("n5", List.of("n1"));
-        restartWithLevel("n5", FeatureLevel.INITIAL);
+        restartWithLevel("n5", FeatureLevel.PREVIOUS);
         cluster.run(
                 "n1",
                 AdminRequest.newBuilder()

@@ -3,6 +3,7 @@ package io.viewstamp.simulator.fuzz;
 import com.google.protobuf.ByteString;
 import io.viewstamp.management.transport.Codec;
 import io.viewstamp.management.wire.Envelope;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PeerHello;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 public final class ControlMessageFuzzer {
     private static final Hello HELLO = Hello.newBuilder()
             .setProtocolVersion(Limits.PROTOCOL_VERSION)
+            .setFeatureLevel(FeatureLevel.CURRENT)
             .setPeer(PeerHello.newBuilder().setNodeName("n4").setAdvertisedAddress("n4:7000"))
             .build();
 

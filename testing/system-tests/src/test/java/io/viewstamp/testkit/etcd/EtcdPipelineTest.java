@@ -14,6 +14,7 @@ import io.viewstamp.etcd.proto.Etcd;
 import io.viewstamp.etcd.server.EtcdServer;
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.Request;
@@ -139,6 +140,7 @@ class EtcdPipelineTest {
             sendFrame(
                     socket,
                     HelloReply.newBuilder()
+                            .setFeatureLevel(FeatureLevel.CURRENT)
                             .setProtocolVersion(Limits.PROTOCOL_VERSION)
                             .setClusterId(1)
                             .setNodeName("n1")

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewstamp.cli.security.AccessFile;
 import io.viewstamp.cli.security.AccessFileRevocations;
 import io.viewstamp.client.ViewstampClient;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Hello;
 import io.viewstamp.protocol.HelloReply;
 import io.viewstamp.protocol.Limits;
@@ -55,6 +56,7 @@ class OutboundAuthenticationTest {
         try (RawConnection connection = new RawConnection(mock.accept())) {
             connection.readFrame();
             connection.sendFrame(HelloReply.newBuilder()
+                    .setFeatureLevel(FeatureLevel.CURRENT)
                     .setProtocolVersion(Limits.PROTOCOL_VERSION)
                     .setNodeName("n2")
                     .build());
