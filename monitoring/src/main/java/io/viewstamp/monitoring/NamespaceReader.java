@@ -59,7 +59,9 @@ final class NamespaceReader {
                     info,
                     shardSet,
                     shardSet.isEmpty() ? ShardSetInfo.getDefaultInstance() : findShardSet(namespace, shardSet),
-                    info.getFeatureLevel() > FeatureLevel.INITIAL ? listElections(namespace, afterElection) : null);
+                    info.getFeatureLevel() >= FeatureLevel.ELECTION_LISTS
+                            ? listElections(namespace, afterElection)
+                            : null);
         } catch (ViewstampException e) {
             return new Unavailable(String.valueOf(e.getMessage()));
         } catch (CompletionException e) {

@@ -7,11 +7,15 @@ public final class FeatureGate {
     public static int getRequiredLevel(RequestOrBuilder request) {
         Command command = request.getWrite().getCommand();
         if (command.getActivate().getLockDelayMillis() != 0) {
-            return 3;
+            return FeatureLevel.LOCK_HOLDS;
         }
-        return usesManagedShardSets(command) || command.hasSetQuota() || request.hasListElections()
-                ? 2
-                : FeatureLevel.INITIAL;
+        if (usesManagedShardSets(command)) {
+            return FeatureLevel.MANAGED_SHARD_SETS;
+        }
+        if (command.hasSetQuota()) {
+            return FeatureLevel.QUOTA_CHANGES;
+        }
+        return request.hasListElections() ? FeatureLevel.ELECTION_LISTS : FeatureLevel.INITIAL;
     }
 
     private static boolean usesManagedShardSets(Command command) {

@@ -22,6 +22,62 @@ public final class FeatureLevel {
 
     public static final int CURRENT = 4;
 
+    // The features of a namespace, each with the level that introduced it.
+
+    /** Shard sets with instance ids, weights, graceful leaves and operators' commands. */
+    public static final int MANAGED_SHARD_SETS = 2;
+
+    /** The command set_quota. */
+    public static final int QUOTA_CHANGES = 2;
+
+    /** The request list_elections. */
+    public static final int ELECTION_LISTS = 2;
+
+    /** A log entry can carry the failure with which the primary refused its write. */
+    public static final int LOGGED_REFUSALS = 2;
+
+    /** The state records when keys were deleted, beyond compactions. */
+    public static final int DELETION_SUMMARY = 2;
+
+    /** The entry advance_revision, which lets a compaction discard the last revision. */
+    public static final int REVISION_ADVANCE = 2;
+
+    /** A new primary marks only the sessions that miss a renewal as idle. */
+    public static final int LATE_SESSION_MARKS = 2;
+
+    /** The events of one revision may span several responses. */
+    public static final int WATCH_FRAGMENTS = 2;
+
+    /** The grant delay of an activation also refuses ephemeral keys and chosen session ids. */
+    public static final int DELAYED_EPHEMERAL_KEYS = 2;
+
+    /** The state records the TTLs of locks, and an activation can delay locks for longer than grants. */
+    public static final int LOCK_HOLDS = 3;
+
+    /** A deletion can be conditional on the last acquisitions of its ephemeral keys. */
+    public static final int ACQUISITION_LIMITS = 3;
+
+    /** New state counts with the heap estimates of release 0.3.0. */
+    public static final int REVISED_HEAP_SIZES = 3;
+
+    /** The client table records each client's timeout, after which its results can be discarded. */
+    public static final int LOGGED_CLIENT_TIMEOUTS = 3;
+
+    /** Incarnations and start times order the processes of one instance id across sets, groups and namespaces. */
+    public static final int MONOTONIC_INCARNATIONS = 3;
+
+    /** A shard set without members keeps its former counts, pins and drains. */
+    public static final int SHARD_SET_RETENTION = 3;
+
+    /** The records of a worker without an instance id are merged after its restart. */
+    public static final int DUPLICATE_WORKER_MERGES = 3;
+
+    /** Shards return to a worker after its backoff, and chains of moves place shards that only full workers accept. */
+    public static final int REVISED_SHARD_ASSIGNMENT = 3;
+
+    /** The progress of reservation timers is logged, so a view change does not restart them. */
+    public static final int TIMER_PROGRESS = 3;
+
     private FeatureLevel() {}
 
     /** Returns the lowest level of a node with which a node or client of {@code ownLevel} works: that of the previous release. */

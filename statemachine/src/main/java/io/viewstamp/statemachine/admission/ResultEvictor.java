@@ -2,6 +2,7 @@ package io.viewstamp.statemachine.admission;
 
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LogEntry;
@@ -22,9 +23,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 public final class ResultEvictor {
     /** Of the serving clock. A client is idle if it has had no new request for a whole interval. */
     private static final long INTERVAL_MILLIS = 15_000;
-
-    /** Below this level no timeout is logged, so no result is known to be unneeded. */
-    private static final int FEATURE_LEVEL = 3;
 
     private static final int MIN_RESULT_BYTES = 1024;
 
@@ -76,7 +74,7 @@ public final class ResultEvictor {
         long roundedMillis = Math.ceilDiv(Integer.toUnsignedLong(timeoutMillis), INTERVAL_MILLIS) * INTERVAL_MILLIS;
         return roundedMillis > INTERVAL_MILLIS
                         && clientId != 0
-                        && state.hasFeatureLevel(FEATURE_LEVEL)
+                        && state.hasFeatureLevel(FeatureLevel.LOGGED_CLIENT_TIMEOUTS)
                         && roundedMillis > state.clients.getTimeoutMillis(clientId)
                 ? roundedMillis
                 : 0;
@@ -128,9 +126,9 @@ public final class ResultEvictor {
         }
     }
 
-    /** Below {@link #FEATURE_LEVEL}, only an unregistration executes alike on all releases. */
+    /** Below {@link FeatureLevel#LOGGED_CLIENT_TIMEOUTS}, only an unregistration executes alike on all releases. */
     private boolean discardResults(long clientId, long nextNumber) {
-        return state.hasFeatureLevel(FEATURE_LEVEL)
+        return state.hasFeatureLevel(FeatureLevel.LOGGED_CLIENT_TIMEOUTS)
                 ? submitWrite(clientId, nextNumber - 1, nextNumber)
                 : submitWrite(clientId, LAST_REQUEST_NUMBER, LAST_REQUEST_NUMBER);
     }
@@ -146,7 +144,8 @@ public final class ResultEvictor {
     }
 
     private void discardIdleResults() {
-        if (!state.hasFeatureLevel(FEATURE_LEVEL) || clock.getElapsedMillis() - lastCheckMillis < INTERVAL_MILLIS) {
+        if (!state.hasFeatureLevel(FeatureLevel.LOGGED_CLIENT_TIMEOUTS)
+                || clock.getElapsedMillis() - lastCheckMillis < INTERVAL_MILLIS) {
             return;
         }
         lastCheckMillis = clock.getElapsedMillis();

@@ -7,6 +7,7 @@ import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
@@ -112,7 +113,7 @@ public final class WriteAdmission {
             throw new RequestException(lastRefusal);
         }
         entry.setWrite(write.toBuilder().setCommand(FAILING_COMMAND));
-        if (featureLevel >= 2) {
+        if (featureLevel >= FeatureLevel.LOGGED_REFUSALS) {
             entry.setRefusal(lastRefusal);
         }
         return estimateCost(entry.getWrite());
@@ -342,7 +343,8 @@ public final class WriteAdmission {
     /** A primary of release 0.2.0 admits by its own estimate, and the backups must accept what it logs. */
     private long estimateElections(long budgetBytes, long electionCount, long shardSetCount) {
         return HeapSizes.estimateElections(budgetBytes, electionCount, shardSetCount)
-                - (state.featureLevel == 2
+                - (state.hasFeatureLevel(FeatureLevel.MANAGED_SHARD_SETS)
+                                && !state.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES)
                         ? HeapDiscount.computeForElections(budgetBytes, electionCount, shardSetCount)
                         : 0);
     }

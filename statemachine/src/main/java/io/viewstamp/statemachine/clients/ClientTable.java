@@ -3,7 +3,6 @@ package io.viewstamp.statemachine.clients;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.statemachine.RequestException;
-import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.format.ClientState;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.format.SnapshotHeader;
@@ -134,7 +133,7 @@ public final class ClientTable {
         evictResults(client, settings);
     }
 
-    /** As {@link #addResult}, for a {@link KeyWriteResponse}. */
+    /** As {@link #addResult}, for a {@code KeyWriteResponse}. */
     public void addKeyWriteResult(long clientId, long revision, boolean isConditional, Settings settings) {
         ClientEntry client = clients.get(clientId);
         resultBytes += client.addKeyWriteResult(revision, isConditional);

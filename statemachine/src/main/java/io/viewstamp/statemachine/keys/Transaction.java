@@ -3,6 +3,7 @@ package io.viewstamp.statemachine.keys;
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Fence;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.PutResponse;
@@ -181,7 +182,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
     /** A change of a key's session is an acquisition, because the previous session keeps the record of the earlier ones. */
     public static void recordRewrite(
             NamespaceState state, byte @Nullable [] previous, long sessionId, boolean reacquiresLock) {
-        if (previous == null || !state.hasFeatureLevel(3)) {
+        if (previous == null || !state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)) {
             return;
         }
         boolean changesSession = Records.getSessionId(previous) != sessionId;
@@ -239,7 +240,9 @@ public final class Transaction implements ResumableTask<TxnResponse> {
      * has {@code sessionId}, the client may conclude that it holds that lock, whichever branch has run.
      */
     public static void recordAcquisition(NamespaceState state, ByteString key, long sessionId) {
-        byte[] record = sessionId != 0 && state.hasFeatureLevel(3) ? state.keys.tree.get(key.toByteArray()) : null;
+        byte[] record = sessionId != 0 && state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
+                ? state.keys.tree.get(key.toByteArray())
+                : null;
         if (record == null || Records.getSessionId(record) != sessionId) {
             return;
         }
@@ -273,7 +276,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
             case CREATE_REVISION -> Long.compare(Records.getCreateRevision(record), compare.getCreateRevision());
             case MOD_REVISION ->
                 Long.compare(
-                        compare.getAcquisitionsOnly() && state.hasFeatureLevel(3)
+                        compare.getAcquisitionsOnly() && state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
                                 ? (LockKeys.isLock(record) ? computeAcquisitionRevision(state, record) : 0)
                                 : Records.getModRevision(record),
                         compare.getModRevision());

@@ -6,6 +6,7 @@ import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.DeleteRangeResponse;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.KeyTree;
@@ -31,7 +32,7 @@ public record AcquisitionLimit(
             new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false, false, false);
 
     public static AcquisitionLimit fromCommand(NamespaceState state, Command command) {
-        return command.hasMaxAcquisitionRevision() && state.hasFeatureLevel(3)
+        return command.hasMaxAcquisitionRevision() && state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
                 ? new AcquisitionLimit(
                         command.getMaxAcquisitionRevision(),
                         command.getMaxConfirmationNumber(),

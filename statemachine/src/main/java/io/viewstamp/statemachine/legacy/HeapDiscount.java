@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.legacy;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.namespace.HeapSizes;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 
@@ -40,14 +41,14 @@ public final class HeapDiscount {
 
     /** Called before each entry, so that all replicas have the same limit. */
     public void updateLimit() {
-        if (limitBytes > 0 && state.hasFeatureLevel(3)) {
+        if (limitBytes > 0 && state.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES)) {
             limitBytes = getBytes();
         }
     }
 
     /** Returns 0 below feature level 3, whose snapshots lack the field. */
     public long captureState() {
-        return state.hasFeatureLevel(3) ? getBytes() : 0;
+        return state.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES) ? getBytes() : 0;
     }
 
     public void restoreState(long capturedBytes) {
@@ -55,6 +56,6 @@ public final class HeapDiscount {
     }
 
     public static long getRestoredLimitBytes(int featureLevel, long capturedBytes) {
-        return featureLevel >= 3 ? Math.max(0, capturedBytes) : Long.MAX_VALUE;
+        return featureLevel >= FeatureLevel.REVISED_HEAP_SIZES ? Math.max(0, capturedBytes) : Long.MAX_VALUE;
     }
 }

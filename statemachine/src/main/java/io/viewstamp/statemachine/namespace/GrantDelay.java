@@ -5,6 +5,7 @@ import io.viewstamp.protocol.ActivateRequest;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnRequest;
@@ -38,7 +39,7 @@ public final class GrantDelay {
 
     static void addHolds(NamespaceState state, long opNumber, ActivateRequest request) {
         long delayMillis = request.getGrantDelayMillis();
-        if (state.hasFeatureLevel(3)) {
+        if (state.hasFeatureLevel(FeatureLevel.LOCK_HOLDS)) {
             long lockDelayMillis = Math.max(delayMillis, request.getLockDelayMillis());
             delayMillis = Math.min(delayMillis, Limits.MAX_LOCK_TTL_MILLIS);
             if (lockDelayMillis > delayMillis) {
@@ -84,7 +85,7 @@ public final class GrantDelay {
     /** Refuses, during the activation hold, a command that could give a lock a second holder. */
     static void checkElapsed(NamespaceState state) {
         Hold hold = findActivationHold(state);
-        if (hold != null && state.hasFeatureLevel(2)) {
+        if (hold != null && state.hasFeatureLevel(FeatureLevel.DELAYED_EPHEMERAL_KEYS)) {
             throw createRefusal("no etcd lease and no ephemeral key for grant_delay_millis=" + hold.durationMillis);
         }
     }
@@ -212,7 +213,10 @@ public final class GrantDelay {
 
     private static long limitDelay(NamespaceState state, long delayMillis) {
         return Math.min(
-                delayMillis, state.hasFeatureLevel(3) ? Limits.MAX_LOCK_DELAY_MILLIS : Limits.MAX_GRANT_DELAY_MILLIS);
+                delayMillis,
+                state.hasFeatureLevel(FeatureLevel.LOCK_HOLDS)
+                        ? Limits.MAX_LOCK_DELAY_MILLIS
+                        : Limits.MAX_GRANT_DELAY_MILLIS);
     }
 
     /** A longer TTL expires data, such as Kubernetes events after an hour; waiting for it would be an outage. */

@@ -21,10 +21,10 @@ import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.TxnOperationResult;
 import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.protocol.Write;
+import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.clients.ClientTable;
 import io.viewstamp.statemachine.codec.KeyWrite;
-import io.viewstamp.statemachine.codec.KeyWriteResponse;
 import io.viewstamp.statemachine.elections.Elections;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
@@ -51,13 +51,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a namespace: a function of the log alone, with no access to a clock. */
-public final class NamespaceState {
+public final class NamespaceState implements FeatureLevelSource {
     public final Effects effects = new Effects();
     public final KeyStore keys = new KeyStore();
     public final SessionTable sessions = new SessionTable();
     public final ReplayCost replayCost = new ReplayCost();
     public final Elections elections = new Elections(effects, replayCost);
-    public final ShardSets shardSets = new ShardSets(effects, elections);
+    public final ShardSets shardSets = new ShardSets(this, effects, elections);
     public final ClientTable clients = new ClientTable();
     public final HeapDiscount heapDiscount = new HeapDiscount(this);
     public NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
@@ -78,7 +78,7 @@ public final class NamespaceState {
         return isSuspended;
     }
 
-    /** Below a level, its fields must be ignored: a primary of an earlier release logs fields that it does not know. */
+    @Override
     public boolean hasFeatureLevel(int level) {
         return featureLevel >= level;
     }
@@ -126,7 +126,7 @@ public final class NamespaceState {
                         lifecycle == NamespaceInfo.Lifecycle.SEALED ? GrantDelay.computeAfterSeal(this) : 0)
                 .setSuccessorDelayMillis(GrantDelay.computeWithoutSeal(this))
                 .setLockDelayElapsed(lifecycle == NamespaceInfo.Lifecycle.SEALED
-                        && hasFeatureLevel(3)
+                        && hasFeatureLevel(FeatureLevel.LOCK_HOLDS)
                         && GrantDelay.hasElapsed(this))
                 .setPendingLockDelayMillis(
                         lifecycle == NamespaceInfo.Lifecycle.SEALED ? 0 : GrantDelay.getPendingMillis(this))
@@ -155,7 +155,7 @@ public final class NamespaceState {
             }
         }
         if (entry.hasFeatureLevel()) {
-            if (!hasFeatureLevel(3) && entry.getFeatureLevel() >= 3) {
+            if (!hasFeatureLevel(FeatureLevel.LOCK_HOLDS) && entry.getFeatureLevel() >= FeatureLevel.LOCK_HOLDS) {
                 GrantDelay.recordEarlierLocks(this);
             }
             raiseFeatureLevel(entry.getFeatureLevel());
@@ -169,7 +169,7 @@ public final class NamespaceState {
         return Response.getDefaultInstance();
     }
 
-    /** As {@link #apply}, in one step. Returns null if the key has changed; the response is then a {@link KeyWriteResponse}. */
+    /** As {@link #apply}, in one step. Returns null if the key has changed; the response is then a {@code KeyWriteResponse}. */
     public @Nullable Response applyKeyWrite(KeyWrite write) {
         heapDiscount.updateLimit();
         effects.clear();
@@ -244,13 +244,12 @@ public final class NamespaceState {
                     "the group has feature_level=" + level + "; this build supports " + FeatureLevel.CURRENT);
         }
         featureLevel = Math.max(featureLevel, level);
-        if (hasFeatureLevel(2)) {
+        if (hasFeatureLevel(FeatureLevel.DELETION_SUMMARY)) {
             keys.deletions.startRecording(keys.getRevision() + 1);
         }
-        if (hasFeatureLevel(2)) {
+        if (hasFeatureLevel(FeatureLevel.MANAGED_SHARD_SETS)) {
             shardSets.enableManagedSets();
         }
-        shardSets.hasLevelThree = hasFeatureLevel(3);
     }
 
     private void applyInternalEntry(long opNumber, LogEntry entry) {
@@ -362,7 +361,8 @@ public final class NamespaceState {
         if (sessionId == 0) {
             return;
         }
-        boolean isLock = hasFeatureLevel(3) && LockKeys.isAcquisition(key, value, sessionId, isConditional);
+        boolean isLock = hasFeatureLevel(FeatureLevel.LOCK_HOLDS)
+                && LockKeys.isAcquisition(key, value, sessionId, isConditional);
         if (isLock) {
             // As behind a holder, a candidate whose lease has expired waits before it learns of that.
             GrantDelay.checkLockDelayElapsed(this);

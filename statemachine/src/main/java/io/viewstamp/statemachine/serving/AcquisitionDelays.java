@@ -5,6 +5,7 @@ import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.admission.WriteAdmission;
@@ -63,7 +64,7 @@ public final class AcquisitionDelays {
 
     /** Starts the delays that the logged {@code command} requests with acquisition_delay_millis. */
     void addDelays(Command command) {
-        if (command.getAcquisitionDelayMillis() == 0 || !state.hasFeatureLevel(3)) {
+        if (command.getAcquisitionDelayMillis() == 0 || !state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)) {
             return;
         }
         lastAdditionNanos = context.getNanoTime();

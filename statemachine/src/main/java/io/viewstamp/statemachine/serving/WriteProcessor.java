@@ -145,7 +145,7 @@ final class WriteProcessor {
                 .setWrite(request.getWrite())
                 .setClientTimeoutMillis(resultEvictor.getUnloggedTimeoutMillis(
                         request.getWrite().getClientId(), request.getTimeoutMillis()));
-        if (command.hasJoinShardSet() && upgrade.getLoggedLevel() > FeatureLevel.INITIAL) {
+        if (command.hasJoinShardSet() && upgrade.getLoggedLevel() >= FeatureLevel.MANAGED_SHARD_SETS) {
             entry.setPreferenceSeed(context.getRoute().getGroupId());
         }
         if (command.hasActivate()) {
@@ -309,7 +309,10 @@ final class WriteProcessor {
     private void tickCompactorIfDue() {
         if (isCompactorTickDue && state.isActive() && !state.isSuspended()) {
             isCompactorTickDue = false;
-            compactor.tick(context.getHistoryLimits(), context.getProtectedRevision(), state.hasFeatureLevel(2));
+            compactor.tick(
+                    context.getHistoryLimits(),
+                    context.getProtectedRevision(),
+                    state.hasFeatureLevel(FeatureLevel.REVISION_ADVANCE));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.viewstamp.statemachine.sessions;
 
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ public final class Incarnations {
     /** Passes the number of the entry at {@code opNumber} to {@code command}. A command that throws uses up no number. */
     public <T extends @Nullable Object> T executeWithNextNumber(
             NamespaceState state, long opNumber, LongFunction<T> command) {
-        if (!state.hasFeatureLevel(3)) {
+        if (!state.hasFeatureLevel(FeatureLevel.MONOTONIC_INCARNATIONS)) {
             return command.apply(opNumber);
         }
         long number = Math.max(lastNumber + 1, Math.max(opNumber, state.keys.getRevision()));

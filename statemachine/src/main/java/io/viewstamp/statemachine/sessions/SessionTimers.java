@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.sessions;
 
 import io.viewstamp.protocol.Empty;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LateSessions;
@@ -104,7 +105,8 @@ public final class SessionTimers {
                 : startMillis
                         + Math.min(shortestTtlMillis, MAX_OUTAGE_GRACE_MILLIS)
                         + Math.min(outageMillis, MAX_OUTAGE_GRACE_MILLIS);
-        if (state.hasFeatureLevel(2) && (firstEntry != null || sessions.areLateMarksIncomplete)) {
+        if (state.hasFeatureLevel(FeatureLevel.LATE_SESSION_MARKS)
+                && (firstEntry != null || sessions.areLateMarksIncomplete)) {
             uncheckedTimers = new ArrayDeque<>(queue);
         }
     }
@@ -114,7 +116,7 @@ public final class SessionTimers {
         if (state.sessions.getSessions().isEmpty()) {
             return null;
         }
-        return state.hasFeatureLevel(2) && !state.sessions.areLateMarksIncomplete
+        return state.hasFeatureLevel(FeatureLevel.LATE_SESSION_MARKS) && !state.sessions.areLateMarksIncomplete
                 ? LogEntry.newBuilder()
                         .setMarkLateSessions(LateSessions.getDefaultInstance())
                         .build()

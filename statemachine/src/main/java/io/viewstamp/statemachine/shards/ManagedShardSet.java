@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ShardResignReason;
@@ -35,7 +36,7 @@ public final class ManagedShardSet extends ShardSet {
 
     final ShardHandoffs handoffs = new ShardHandoffs(this);
     final ShardAssignment assignment =
-            new ShardAssignment(handoffs::markShard, () -> table.hasLevelThree, table.replayCost);
+            new ShardAssignment(handoffs::markShard, table::hasFeatureLevel, table.replayCost);
     final WorkerTable workers = new WorkerTable(this);
     final JoinBatch joins = new JoinBatch(this);
 
@@ -103,7 +104,7 @@ public final class ManagedShardSet extends ShardSet {
 
     @Override
     public boolean isReplaceable() {
-        return table.hasLevelThree
+        return table.hasFeatureLevel(FeatureLevel.SHARD_SET_RETENTION)
                 ? !isVisible() && formerShardCounts.isEmpty() && !workers.hasOperatorSettings()
                 : isIdle();
     }
@@ -125,7 +126,7 @@ public final class ManagedShardSet extends ShardSet {
 
     /** Follows the end of a member or a reservation, and the drain of an absent worker. */
     void restartRetentionTimer() {
-        if (table.hasLevelThree && members.isEmpty()) {
+        if (table.hasFeatureLevel(FeatureLevel.SHARD_SET_RETENTION) && members.isEmpty()) {
             cancelRetentionTimer();
             retentionTimer = table.timers.start(WorkerTable.RETENTION_MILLIS, this::endRetention);
         }
@@ -144,7 +145,9 @@ public final class ManagedShardSet extends ShardSet {
 
     /** Whether absent workers keep their pins and drains. Below feature level 3, that requires a member. */
     boolean retainsOperatorSettings() {
-        return !members.isEmpty() || (table.hasLevelThree && (retentionTimer != null || workers.hasReservations()));
+        return !members.isEmpty()
+                || (table.hasFeatureLevel(FeatureLevel.SHARD_SET_RETENTION)
+                        && (retentionTimer != null || workers.hasReservations()));
     }
 
     private void cancelRetentionTimer() {
@@ -204,7 +207,7 @@ public final class ManagedShardSet extends ShardSet {
         }
         assignment.setCapacity(worker, Worker.Capacity.of(request));
         worker.rejoinTimeoutMillis = request.getRejoinTimeoutMillis();
-        if (table.hasLevelThree && !worker.instanceId.isEmpty()) {
+        if (table.hasFeatureLevel(FeatureLevel.MONOTONIC_INCARNATIONS) && !worker.instanceId.isEmpty()) {
             recordStartTime(worker, request);
             worker.hasStartedElsewhere = request.getStartedElsewhere();
         }
@@ -259,7 +262,7 @@ public final class ManagedShardSet extends ShardSet {
                     ? Math.max(repeated, worker.getIncarnation())
                     : repeated;
         }
-        if (!table.hasLevelThree) {
+        if (!table.hasFeatureLevel(FeatureLevel.MONOTONIC_INCARNATIONS)) {
             return maxIncarnation;
         }
         // A process that never learns the result of this join sends the session's generation in its next one.
@@ -352,7 +355,8 @@ public final class ManagedShardSet extends ShardSet {
         if (!formerShardCounts.contains(getShardCount())) {
             formerShardCounts.add(getShardCount());
         }
-        if (!table.hasLevelThree && formerShardCounts.size() > MAX_FORMER_SHARD_COUNTS) {
+        if (!table.hasFeatureLevel(FeatureLevel.SHARD_SET_RETENTION)
+                && formerShardCounts.size() > MAX_FORMER_SHARD_COUNTS) {
             formerShardCounts.removeInt(1);
         }
         addElections(shardCount);

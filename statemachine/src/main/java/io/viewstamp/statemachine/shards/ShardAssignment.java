@@ -2,6 +2,8 @@ package io.viewstamp.statemachine.shards;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.work.ReplayCost;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,7 +11,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -29,7 +30,7 @@ final class ShardAssignment {
     private final WorkerRanking ranking;
     private final ReplayCost replayCost;
     private final IntConsumer onAssigneeChanged;
-    private final BooleanSupplier hasLevelThree;
+    private final FeatureLevelSource features;
     private final TreeSet<Integer> unassignedIndexes = new TreeSet<>();
 
     /** Apart from the others, because fewer workers may receive them. */
@@ -39,10 +40,10 @@ final class ShardAssignment {
     private int shardCount;
 
     /** @param onAssigneeChanged receives the shard's index, and must not call back */
-    ShardAssignment(IntConsumer onAssigneeChanged, BooleanSupplier hasLevelThree, ReplayCost replayCost) {
+    ShardAssignment(IntConsumer onAssigneeChanged, FeatureLevelSource features, ReplayCost replayCost) {
         this.ranking = new WorkerRanking(replayCost);
         this.replayCost = replayCost;
-        this.hasLevelThree = hasLevelThree;
+        this.features = features;
         this.onAssigneeChanged = onAssigneeChanged;
     }
 
@@ -118,7 +119,9 @@ final class ShardAssignment {
             case BACKING_OFF ->
                 forEachShard(
                         worker.shards.copyUnsettledIndexes(),
-                        hasLevelThree.getAsBoolean() ? this::unassignUntilReturn : shard -> assign(shard, null));
+                        features.hasFeatureLevel(FeatureLevel.REVISED_SHARD_ASSIGNMENT)
+                                ? this::unassignUntilReturn
+                                : shard -> assign(shard, null));
             case STUCK -> forEachShard(worker.shards.copyUnsettledIndexes(), this::unassignUntilReturn);
             case RESERVED -> {}
             case UNAVAILABLE -> forEachShard(worker.shards.copyIndexes(), this::unassignUntilReturn);
@@ -202,7 +205,8 @@ final class ShardAssignment {
                 return true;
             }
         }
-        return hasLevelThree.getAsBoolean() && (tryMakeRoom(unassignedIndexes) || tryMakeRoom(unassignedFailedIndexes));
+        return features.hasFeatureLevel(FeatureLevel.REVISED_SHARD_ASSIGNMENT)
+                && (tryMakeRoom(unassignedIndexes) || tryMakeRoom(unassignedFailedIndexes));
     }
 
     /**

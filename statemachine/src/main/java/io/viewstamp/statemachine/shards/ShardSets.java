@@ -2,10 +2,12 @@ package io.viewstamp.statemachine.shards;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.ShardMembershipInfo;
 import io.viewstamp.protocol.ShardSetSummary;
+import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.elections.Elections;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard sets of a namespace: their creation and removal, and what they have in common. */
 public final class ShardSets {
+    private final FeatureLevelSource features;
     final Effects effects;
     public final Elections elections;
     final ElectionBudget budget;
@@ -36,9 +39,6 @@ public final class ShardSets {
     final WorkerLoads workerLoads = new WorkerLoads();
     public final Incarnations incarnations = new Incarnations();
 
-    /** Below feature level 3, entries must execute as in release 0.2.0, with its mistakes. */
-    public boolean hasLevelThree;
-
     private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
 
     /** By name, because the assignment of one set depends on those of the others. */
@@ -46,11 +46,16 @@ public final class ShardSets {
 
     private boolean isManaged;
 
-    public ShardSets(Effects effects, Elections elections) {
+    public ShardSets(FeatureLevelSource features, Effects effects, Elections elections) {
+        this.features = features;
         this.effects = effects;
         this.elections = elections;
         this.budget = elections.budget;
         this.replayCost = elections.replayCost;
+    }
+
+    boolean hasFeatureLevel(int level) {
+        return features.hasFeatureLevel(level);
     }
 
     /** Includes the sets that are not visible. */
@@ -248,7 +253,7 @@ public final class ShardSets {
 
     /** Only a reservation leaves shards unowned for longer if its timer starts again. */
     private boolean needsTimerProgress() {
-        return hasLevelThree
+        return hasFeatureLevel(FeatureLevel.TIMER_PROGRESS)
                 && shardSets.values().stream()
                         .anyMatch(shardSet -> ((ManagedShardSet) shardSet).workers.hasReservations());
     }

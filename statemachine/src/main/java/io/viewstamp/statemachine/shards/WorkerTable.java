@@ -3,6 +3,7 @@ package io.viewstamp.statemachine.shards;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.WorkerState;
@@ -82,7 +83,7 @@ final class WorkerTable {
         }
         table.replayCost.chargeScan(absentWorkers.size());
         // An earlier record of the name is usually that of a process which crashed before the last one joined.
-        return table.hasLevelThree
+        return table.hasFeatureLevel(FeatureLevel.DUPLICATE_WORKER_MERGES)
                 ? absentWorkers.stream()
                         .max(Comparator.comparing(Worker::hasOperatorSettings)
                                 .thenComparingLong(Worker::getIncarnation))
@@ -95,7 +96,7 @@ final class WorkerTable {
      * still run. Returns the present records with the name of {@code worker}; below feature level 3, none.
      */
     private Collection<Worker> getPresentDuplicates(Worker worker) {
-        return table.hasLevelThree && worker.instanceId.isEmpty()
+        return table.hasFeatureLevel(FeatureLevel.DUPLICATE_WORKER_MERGES) && worker.instanceId.isEmpty()
                 ? presentWorkersByName
                         .subMap(new NameKey(worker.key, 0), new NameKey(worker.key, Long.MAX_VALUE))
                         .values()
@@ -223,7 +224,7 @@ final class WorkerTable {
         ShardMember member = worker.member;
         if (member != null) {
             presentWorkersByName.remove(new NameKey(worker.key, worker.id));
-            if (table.hasLevelThree) {
+            if (table.hasFeatureLevel(FeatureLevel.MONOTONIC_INCARNATIONS)) {
                 worker.formerIncarnation = member.settings.getIncarnation();
             }
             member.worker = null;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Event;
+import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.WatchRequest;
@@ -592,7 +593,9 @@ public final class Watches {
 
         private void sendEvents(Recipients recipients, long completeRevision, int startIndex, int endIndex) {
             int completeIndex = Math.min(endIndex, keys.history.findRevision(completeRevision + 1));
-            boolean sendsFragments = request.getAcceptFragments() && state.hasFeatureLevel(2) && withheldEvents == null;
+            boolean sendsFragments = request.getAcceptFragments()
+                    && state.hasFeatureLevel(FeatureLevel.WATCH_FRAGMENTS)
+                    && withheldEvents == null;
             int sentEndIndex = sendsFragments ? endIndex : completeIndex;
             int firstEvent = recipients.countEventsBefore(startIndex);
             int firstWithheldEvent = Math.max(firstEvent, recipients.countEventsBefore(sentEndIndex));
