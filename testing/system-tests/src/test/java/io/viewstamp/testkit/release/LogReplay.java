@@ -1,6 +1,6 @@
 package io.viewstamp.testkit.release;
 
-import io.viewstamp.statemachine.NamespaceService;
+import io.viewstamp.statemachine.serving.NamespaceService;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.storage.LocalDataDirectory;
