@@ -1,18 +1,15 @@
 package io.viewstamp.statemachine.admission;
 
+import static io.viewstamp.statemachine.commands.CommandHandlers.getHandler;
+import static io.viewstamp.statemachine.keys.TxnOperations.containsOperation;
+
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CompactRequest;
-import io.viewstamp.protocol.Compare;
-import io.viewstamp.protocol.DeleteRangeRequest;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.protocol.JoinShardSetRequest;
-import io.viewstamp.protocol.ManageShardSetRequest;
-import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
-import io.viewstamp.protocol.Request;
 import io.viewstamp.protocol.Response;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
@@ -23,17 +20,16 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.LogEntries;
-import io.viewstamp.statemachine.elections.ElectionBudget;
+import io.viewstamp.statemachine.commands.CommandHandler;
+import io.viewstamp.statemachine.cost.GrowthEstimator;
+import io.viewstamp.statemachine.cost.WriteBacklog;
+import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
-import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.Records;
-import io.viewstamp.statemachine.legacy.HeapDiscount;
 import io.viewstamp.statemachine.namespace.HeapSizes;
 import io.viewstamp.statemachine.namespace.NamespaceState;
-import io.viewstamp.statemachine.shards.ShardSet;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +38,6 @@ import org.jspecify.annotations.Nullable;
  * already executed still gets its first result.
  */
 public final class WriteAdmission {
-    /** Ephemeral keys up to this size count as an election, because etcd's locks and elections consist of them. */
-    private static final int MAX_LOCK_BYTES = 2048;
-
-    private static final int MIN_LARGE_DELETION_BYTES = 16 * 1024;
 
     /** The client table takes a result of this size even beyond the reserve. It covers the longest key. */
     private static final int MAX_SMALL_RESULT_BYTES = 8 * 1024;
@@ -68,12 +60,14 @@ public final class WriteAdmission {
     private final ServiceContext context;
     private final NamespaceState state;
     private final WriteBacklog backlog;
+    private final GrowthEstimator estimator;
     private Failure lastRefusal = createRefusal("a member had exhausted its budget of memory_bytes or disk_bytes");
 
     public WriteAdmission(ServiceContext context, NamespaceState state, WriteBacklog backlog) {
         this.context = context;
         this.state = state;
         this.backlog = backlog;
+        this.estimator = new GrowthEstimator(state, backlog);
     }
 
     /**
@@ -87,7 +81,7 @@ public final class WriteAdmission {
         WriteCost cost = estimateCost(write);
         // Deleting a namespace needs writes to the catalog.
         String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
-        if (shortage != null && !enlargesState(command)) {
+        if (shortage != null && !getHandler(command).enlargesState(command, estimator)) {
             boolean isWithinMargin = isWithinResultMargin(context);
             if (cost.getResultBytes() <= (isWithinMargin ? MAX_SMALL_RESULT_BYTES : 0)) {
                 shortage = null;
@@ -121,18 +115,6 @@ public final class WriteAdmission {
 
     static boolean isWithinResultMargin(ServiceContext context) {
         return context.findMemberShortage(-SMALL_RESULT_MARGIN_BYTES, true) == null;
-    }
-
-    /** For a command with growth: returns false if that consists only of its cached result. */
-    private boolean enlargesState(Command command) {
-        return switch (command.getBodyCase()) {
-            case PUT -> estimateRecordGrowth(command.getPut(), true) > 0;
-            case TXN ->
-                containsOperation(
-                        command.getTxn(),
-                        operation -> operation.hasPut() && estimateRecordGrowth(operation.getPut(), true) > 0);
-            default -> true;
-        };
     }
 
     /** Keeps counts and a few keys without values: beyond the margin only those that {@code txn} deletes, as a release does. */
@@ -206,57 +188,6 @@ public final class WriteAdmission {
         }
     }
 
-    private WriteCost estimateCost(Write write) {
-        return WriteCost.estimateWrite(write, estimateGrowth(write.getCommand(), false), state, backlog);
-    }
-
-    /** Returns true for a deletion, and for a command of a session, an election or a lock. */
-    public static boolean isEssential(Command command) {
-        return switch (command.getBodyCase()) {
-            case PUT -> command.getPut().getSessionId() != 0;
-            case TXN ->
-                !containsOperation(
-                        command.getTxn(),
-                        operation -> operation.hasPut() && operation.getPut().getSessionId() == 0);
-            case IMPORT_KEYS -> false;
-            default -> true;
-        };
-    }
-
-    /** Returns null unless {@code command} is needed to delete keys or a namespace. */
-    public @Nullable DeletionStep findDeletionStep(Command command, Caller caller) {
-        if (caller.isNode()) {
-            return command.hasImportKeys() ? null : DeletionStep.NODE_WRITE;
-        }
-        return switch (command.getBodyCase()) {
-            case REGISTER_CLIENT -> DeletionStep.CLIENT_REGISTRATION;
-            case DELETE_RANGE ->
-                isLargeDeletion(command.getDeleteRange()) ? DeletionStep.LARGE_DELETION : DeletionStep.SMALL_DELETION;
-            case TXN -> findDeletionStep(command.getTxn());
-            default -> null;
-        };
-    }
-
-    private @Nullable DeletionStep findDeletionStep(TxnRequest txn) {
-        if (!containsOperation(txn, TxnOperation::hasDeleteRange) || containsOperation(txn, TxnOperation::hasPut)) {
-            return null;
-        }
-        boolean isLarge = txn.getComparesList().stream().allMatch(Compare::getIsGuard)
-                && txn.getSuccessList().stream()
-                        .anyMatch(
-                                operation -> operation.hasDeleteRange() && isLargeDeletion(operation.getDeleteRange()));
-        return isLarge ? DeletionStep.LARGE_DELETION : DeletionStep.SMALL_DELETION;
-    }
-
-    private boolean isLargeDeletion(DeleteRangeRequest deletion) {
-        long[] freedBytes = {0};
-        state.keys.tree.scan(KeyRange.of(deletion.getKey(), deletion.getRangeEnd()), false, record -> {
-            freedBytes[0] += HeapSizes.estimateRecord(record);
-            return freedBytes[0] < MIN_LARGE_DELETION_BYTES;
-        });
-        return freedBytes[0] >= MIN_LARGE_DELETION_BYTES;
-    }
-
     /** Returns true if {@code write} certainly fits, so that it needs no {@link #admitWrite}. */
     public boolean hasRoomForKey(KeyWrite write) {
         int bytes = HeapSizes.estimateRecord(
@@ -275,163 +206,49 @@ public final class WriteAdmission {
                 .build();
     }
 
-    /** Below feature level 2 the stored result of a refusal is that of {@link #FAILING_COMMAND}, as is that of a refused read. */
-    public Response translateResult(Request request, Response result) {
-        boolean refused = result.getFailure().getCode() == FailureCode.FUTURE_REVISION
-                && result.getFailure().getMessage().startsWith("revision=" + Long.MAX_VALUE + " ")
-                && estimateGrowth(request.getWrite().getCommand(), false) > 0
-                && !containsOperation(
-                        request.getWrite().getCommand().getTxn(),
-                        operation -> operation.getRange().getRevision() == Long.MAX_VALUE);
-        return refused ? Response.newBuilder().setFailure(lastRefusal).build() : result;
+    private WriteCost estimateCost(Write write) {
+        WriteCost cost = WriteCost.forEntry(write, state, backlog);
+        getHandler(write.getCommand()).addCost(write.getCommand(), estimator, cost);
+        return cost;
+    }
+
+    /** Returns null unless {@code command} is needed to delete keys or a namespace. */
+    public @Nullable DeletionStep findDeletionStep(Command command, Caller caller) {
+        if (caller.isNode()) {
+            return command.hasImportKeys() ? null : DeletionStep.NODE_WRITE;
+        }
+        return getHandler(command).findDeletionStep(command, estimator);
+    }
+
+    /**
+     * Replaces the failure of {@link #FAILING_COMMAND} or {@link #FAILING_READ} with the refusal that it stands for. Of the
+     * commands that add state, only a transaction that reads at an explicit revision can fail in that way by itself.
+     *
+     * @param requested the client's command
+     * @param logged the command that this attempt has logged; {@code result} may be that of an earlier attempt
+     */
+    public Response translateResult(Command requested, Command logged, Response result) {
+        if (result.getFailure().getCode() != FailureCode.FUTURE_REVISION
+                || getHandler(requested).estimateGrowth(requested, estimator, false) == 0) {
+            return result;
+        }
+        long maxValidRevision = logged.equals(requested) ? 0 : state.keys.getRevision();
+        return containsOperation(
+                        requested.getTxn(), operation -> operation.getRange().getRevision() > maxValidRevision)
+                ? result
+                : Response.newBuilder().setFailure(lastRefusal).build();
     }
 
     private @Nullable String findShortage(Command command) {
+        CommandHandler handler = getHandler(command);
         // Looks up the replaced keys only if the write might not fit.
-        long maxBytes = estimateGrowth(command, false);
+        long maxBytes = handler.estimateGrowth(command, estimator, false);
         if (maxBytes == 0 || context.findMemberShortage(maxBytes, false) == null) {
             return null;
         }
-        long addedBytes = estimateGrowth(command, true);
-        return addedBytes == 0 ? null : context.findMemberShortage(addedBytes, mayUseReserve(command, addedBytes));
-    }
-
-    private boolean mayUseReserve(Command command, long addedBytes) {
-        return switch (command.getBodyCase()) {
-            case PUT -> addedBytes <= MAX_LOCK_BYTES && !addsPersistentState(command.getPut());
-            case TXN ->
-                addedBytes <= MAX_LOCK_BYTES
-                        && !containsOperation(
-                                command.getTxn(),
-                                operation -> operation.hasPut() && addsPersistentState(operation.getPut()));
-            case IMPORT_KEYS -> false;
-            default -> true;
-        };
-    }
-
-    private boolean addsPersistentState(PutRequest put) {
-        return put.getSessionId() == 0 && estimateRecordGrowth(put, true) > 0;
-    }
-
-    public static boolean containsOperation(TxnRequest txn, Predicate<TxnOperation> condition) {
-        return Stream.concat(txn.getSuccessList().stream(), txn.getFailureList().stream())
-                .anyMatch(operation -> operation.hasTxn()
-                        ? containsOperation(operation.getTxn(), condition)
-                        : condition.test(operation));
-    }
-
-    /** Returns 0 for a command that only frees state, and for a client's registration, which a deletion needs. */
-    private long estimateGrowth(Command command, boolean subtractReplaced) {
-        return switch (command.getBodyCase()) {
-            case PUT -> estimateGrowth(command.getPut(), subtractReplaced);
-            case TXN -> estimateGrowth(command.getTxn(), subtractReplaced);
-            case IMPORT_KEYS, PROCLAIM -> command.getSerializedSize();
-            case OPEN_SESSION -> HeapSizes.SESSION_BYTES;
-            case CAMPAIGN ->
-                estimateElections(
-                        ElectionBudget.getEntryBytes(
-                                command.getCampaign().getElection(),
-                                command.getCampaign().getValue()),
-                        1,
-                        0);
-            case JOIN_SHARD_SET -> estimateGrowth(command.getJoinShardSet());
-            case MANAGE_SHARD_SET -> estimateGrowth(command.getManageShardSet());
-            default -> 0;
-        };
-    }
-
-    /** A primary of release 0.2.0 admits by its own estimate, and the backups must accept what it logs. */
-    private long estimateElections(long budgetBytes, long electionCount, long shardSetCount) {
-        return HeapSizes.estimateElections(budgetBytes, electionCount, shardSetCount)
-                - (state.hasFeatureLevel(FeatureLevel.MANAGED_SHARD_SETS)
-                                && !state.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES)
-                        ? HeapDiscount.computeForElections(budgetBytes, electionCount, shardSetCount)
-                        : 0);
-    }
-
-    /** Every shard may come to hold the value of the joining member. */
-    private long estimateGrowth(JoinShardSetRequest join) {
-        ShardSet existing = state.shardSets.findJoinTarget(join);
-        int existingCount = existing == null ? 0 : existing.elections.size();
-        int shardCount = Math.max(existingCount, join.getShardCount());
-        long entryBytes = ElectionBudget.getEntryBytes(join.getShardSet(), join.getValue());
-        long shardBytes = existing == null
-                ? shardCount * entryBytes
-                : existing.computeAddedBytes(shardCount, join.getValue().size());
-        shardBytes = Math.max(
-                shardBytes,
-                computeBytesAfterBacklog(
-                        join.getShardSet(),
-                        existing,
-                        shardCount,
-                        join.getValue().size()));
-        return estimateElections(
-                shardBytes + entryBytes + ElectionBudget.getEntryBytes(join.getInstanceId(), join.getValue()),
-                shardCount - existingCount,
-                existing == null ? 1 : 0);
-    }
-
-    private long estimateGrowth(ManageShardSetRequest request) {
-        String name = request.getShardSet();
-        ShardSet existing = state.shardSets.findManageableSet(name);
-        long addedCount = (long) request.getResize() - (existing == null ? 0 : existing.elections.size());
-        if (addedCount <= 0 || (existing == null && backlog.findShardSetSize(name) == null)) {
-            return 0;
-        }
-        long shardBytes = existing == null
-                ? addedCount * ElectionBudget.getEntryBytes(name, ByteString.EMPTY)
-                : existing.computeAddedBytes(request.getResize(), 0);
-        return estimateElections(
-                Math.max(shardBytes, computeBytesAfterBacklog(name, existing, request.getResize(), 0)), addedCount, 0);
-    }
-
-    /** As {@link ShardSet#computeAddedBytes} once the set's unapplied joins and resizes have succeeded, or 0 if it has none. */
-    private long computeBytesAfterBacklog(String name, @Nullable ShardSet existing, int shardCount, int valueBytes) {
-        WriteCost.ShardSetSize unapplied = backlog.findShardSetSize(name);
-        if (unapplied == null) {
-            return 0;
-        }
-        long entryBytes = ElectionBudget.getEntryBytes(name, ByteString.EMPTY);
-        long previousCount = Math.max(unapplied.shardCount(), existing == null ? 0 : existing.elections.size());
-        long previousBytesPerShard = existing == null
-                ? entryBytes + unapplied.valueBytes()
-                : existing.computeBytesPerShard(unapplied.valueBytes());
-        return Math.max(previousCount, shardCount) * Math.max(previousBytesPerShard, entryBytes + valueBytes)
-                - previousCount * previousBytesPerShard;
-    }
-
-    private long estimateGrowth(TxnRequest txn, boolean subtractReplaced) {
-        return Math.max(
-                estimateGrowth(txn.getSuccessList(), subtractReplaced),
-                estimateGrowth(txn.getFailureList(), subtractReplaced));
-    }
-
-    /** A result with values stays in the client table. Its size is unknown, so it needs one byte of the reserve. */
-    private long estimateGrowth(List<TxnOperation> operations, boolean subtractReplaced) {
-        long bytes = 0;
-        for (TxnOperation operation : operations) {
-            bytes += switch (operation.getBodyCase()) {
-                case PUT -> estimateGrowth(operation.getPut(), subtractReplaced);
-                case TXN -> estimateGrowth(operation.getTxn(), subtractReplaced);
-                case RANGE -> 1;
-                case DELETE_RANGE, BODY_NOT_SET -> 0;
-            };
-        }
-        return bytes;
-    }
-
-    private long estimateGrowth(PutRequest put, boolean subtractReplaced) {
-        return estimateRecordGrowth(put, subtractReplaced) + (put.getReturnPrevious() ? 1 : 0);
-    }
-
-    private long estimateRecordGrowth(PutRequest put, boolean subtractReplaced) {
-        int length = Records.HEADER_BYTES + put.getKey().size() + put.getValue().size();
-        byte[] replaced = subtractReplaced ? state.keys.tree.get(put.getKey().toByteArray()) : null;
-        if (replaced == null) {
-            return HeapSizes.estimateRecord(length, put.getSessionId() != 0);
-        }
-        long sessionId = put.getKeepSession() ? Records.getSessionId(replaced) : put.getSessionId();
-        int bytes = HeapSizes.estimateRecord(put.getKeepValue() ? replaced.length : length, sessionId != 0);
-        return Math.max(0, bytes - HeapSizes.estimateRecord(replaced));
+        long addedBytes = handler.estimateGrowth(command, estimator, true);
+        return addedBytes == 0
+                ? null
+                : context.findMemberShortage(addedBytes, handler.mayUseReserve(command, estimator, addedBytes));
     }
 }

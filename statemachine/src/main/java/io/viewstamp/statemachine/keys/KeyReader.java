@@ -33,7 +33,7 @@ public final class KeyReader {
         return frozen == null ? keys.tree : frozen.tree();
     }
 
-    long getRevision() {
+    public long getRevision() {
         return frozen == null ? keys.getPendingRevision() : frozen.revision();
     }
 

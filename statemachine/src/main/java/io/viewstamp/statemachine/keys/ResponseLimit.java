@@ -27,7 +27,7 @@ public final class ResponseLimit {
         return pageBytes - usedBytes;
     }
 
-    KeyValue addRecord(byte[] record, boolean withValue) {
+    public KeyValue addRecord(byte[] record, boolean withValue) {
         usedBytes += getResponseBytes(record, withValue);
         if (usedBytes > pageBytes + RESERVE_BYTES) {
             throw new RequestException(

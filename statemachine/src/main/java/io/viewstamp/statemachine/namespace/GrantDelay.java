@@ -37,7 +37,7 @@ public final class GrantDelay {
 
     private GrantDelay() {}
 
-    static void addHolds(NamespaceState state, long opNumber, ActivateRequest request) {
+    public static void addHolds(NamespaceState state, long opNumber, ActivateRequest request) {
         long delayMillis = request.getGrantDelayMillis();
         if (state.hasFeatureLevel(FeatureLevel.LOCK_HOLDS)) {
             long lockDelayMillis = Math.max(delayMillis, request.getLockDelayMillis());
@@ -56,7 +56,7 @@ public final class GrantDelay {
      * may be the lock of npm's etcd3, and one that ends with its decimal session id that library's election. It may also
      * be a marker, so its whole TTL counts only until its session ends.
      */
-    static void recordEarlierLocks(NamespaceState state) {
+    public static void recordEarlierLocks(NamespaceState state) {
         for (Session session : state.sessions.getSessions()) {
             if (session.ttlMillis > Limits.MAX_LOCK_TTL_MILLIS
                     && state.keys.getSessionKeys(session.id).stream()
@@ -83,7 +83,7 @@ public final class GrantDelay {
     }
 
     /** Refuses, during the activation hold, a command that could give a lock a second holder. */
-    static void checkElapsed(NamespaceState state) {
+    public static void checkElapsed(NamespaceState state) {
         Hold hold = findActivationHold(state);
         if (hold != null && state.hasFeatureLevel(FeatureLevel.DELAYED_EPHEMERAL_KEYS)) {
             throw createRefusal("no etcd lease and no ephemeral key for grant_delay_millis=" + hold.durationMillis);

@@ -8,9 +8,9 @@ import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.statemachine.ServiceContext;
-import io.viewstamp.statemachine.admission.WriteAdmission;
+import io.viewstamp.statemachine.commands.Transaction;
 import io.viewstamp.statemachine.keys.Records;
-import io.viewstamp.statemachine.keys.Transaction;
+import io.viewstamp.statemachine.keys.TxnOperations;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,7 +76,7 @@ public final class AcquisitionDelays {
         } else if (command.hasDeleteRange()) {
             addDeletion(command.getDeleteRange(), deadlineNanos);
         }
-        Transaction.forEachOperation(command.getTxn(), operation -> {
+        TxnOperations.forEachOperation(command.getTxn(), operation -> {
             if (operation.hasDeleteRange()) {
                 addDeletion(operation.getDeleteRange(), deadlineNanos);
             }
@@ -123,7 +123,7 @@ public final class AcquisitionDelays {
                     && (put.getReacquiresLock()
                             || getSessionId(put.getKey()) != Transaction.resolveSessionId(state, put));
         }
-        return WriteAdmission.containsOperation(command.getTxn(), operation -> isPutDelayed(operation.getPut()));
+        return TxnOperations.containsOperation(command.getTxn(), operation -> isPutDelayed(operation.getPut()));
     }
 
     private boolean isPutDelayed(PutRequest put) {

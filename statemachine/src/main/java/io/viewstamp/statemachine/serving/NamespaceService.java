@@ -14,10 +14,11 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.Snapshot;
 import io.viewstamp.statemachine.admission.WriteAdmission;
-import io.viewstamp.statemachine.admission.WriteBacklog;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.LogEntries;
+import io.viewstamp.statemachine.commands.LogExecutor;
+import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.Records;
@@ -42,6 +43,7 @@ public final class NamespaceService implements GroupService {
     private final ServiceContext context;
     private final NamespaceOptions options;
     private final NamespaceState state;
+    private final LogExecutor executor;
     private final HistoryPins pins;
     private final ApplyQueue applyQueue;
     private @Nullable LogEntry suspendedEntry;
@@ -58,6 +60,7 @@ public final class NamespaceService implements GroupService {
         this.context = context;
         this.options = options;
         this.state = state;
+        this.executor = new LogExecutor(state);
         this.pins = new HistoryPins(context, options);
         this.applyQueue = new ApplyQueue(context);
     }
@@ -142,11 +145,11 @@ public final class NamespaceService implements GroupService {
     private void applyAsBackup(long opNumber, byte[] command, WorkBudget budget) {
         KeyWrite write = suspendedEntry == null ? KeyWrite.tryDecode(command) : null;
         if (write != null) {
-            state.applyKeyWrite(write);
+            executor.applyKeyWrite(write);
             return;
         }
         LogEntry entry = suspendedEntry == null ? LogEntries.decode(command) : suspendedEntry;
-        state.apply(opNumber, entry, budget);
+        executor.apply(opNumber, entry, budget);
         suspendedEntry = state.isSuspended() ? entry : null;
     }
 
@@ -158,7 +161,7 @@ public final class NamespaceService implements GroupService {
         int stopCount = servingStopCount;
         runAfterApplied(() -> {
             if (stopCount == servingStopCount) {
-                primary = new WriteProcessor(context, options, state, pins, applyQueue);
+                primary = new WriteProcessor(context, options, state, executor, pins, applyQueue);
             }
         });
     }

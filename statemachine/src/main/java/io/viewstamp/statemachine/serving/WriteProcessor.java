@@ -17,15 +17,17 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.admission.ResultEvictor;
 import io.viewstamp.statemachine.admission.WriteAdmission;
-import io.viewstamp.statemachine.admission.WriteBacklog;
-import io.viewstamp.statemachine.admission.WriteCost;
 import io.viewstamp.statemachine.codec.ClientRequest;
 import io.viewstamp.statemachine.codec.KeyWrite;
 import io.viewstamp.statemachine.codec.KeyWriteResponse;
+import io.viewstamp.statemachine.commands.CommandHandlers;
+import io.viewstamp.statemachine.commands.LogExecutor;
+import io.viewstamp.statemachine.commands.PrimaryInputs;
+import io.viewstamp.statemachine.cost.WriteBacklog;
+import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.elections.Hold;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
-import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.Compactor;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.log.LogWriter;
@@ -46,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * Serves writes and sessions for one period as primary, and owns the timers that append entries. A response comes from
  * the request alone, from a log entry, or from the state at the moment of a quorum confirmation.
  */
-final class WriteProcessor {
+final class WriteProcessor implements PrimaryInputs {
     private static final int MAX_UNCONFIRMED_REQUESTS = 131_072;
 
     private record UnconfirmedRequest(Request request, Caller caller) {}
@@ -54,6 +56,7 @@ final class WriteProcessor {
     private final ServiceContext context;
     private final NamespaceOptions options;
     private final NamespaceState state;
+    private final LogExecutor executor;
     private final ApplyQueue applyQueue;
     private final LogWriter log;
     private final WriteBacklog backlog = new WriteBacklog();
@@ -81,11 +84,13 @@ final class WriteProcessor {
             ServiceContext context,
             NamespaceOptions options,
             NamespaceState state,
+            LogExecutor executor,
             HistoryPins pins,
             ApplyQueue applyQueue) {
         this.context = context;
         this.options = options;
         this.state = state;
+        this.executor = executor;
         this.applyQueue = applyQueue;
         this.log = new LogWriter(context, SessionTimers.createFirstEntry(state));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
@@ -99,7 +104,18 @@ final class WriteProcessor {
         this.lastProbeMillis = clock.getMillis();
     }
 
-    int getLoggedFeatureLevel() {
+    @Override
+    public long getGroupId() {
+        return context.getRoute().getGroupId();
+    }
+
+    @Override
+    public NamespaceOptions getOptions() {
+        return options;
+    }
+
+    @Override
+    public int getLoggedFeatureLevel() {
         return upgrade.getLoggedLevel();
     }
 
@@ -145,15 +161,7 @@ final class WriteProcessor {
                 .setWrite(request.getWrite())
                 .setClientTimeoutMillis(resultEvictor.getUnloggedTimeoutMillis(
                         request.getWrite().getClientId(), request.getTimeoutMillis()));
-        if (command.hasJoinShardSet() && upgrade.getLoggedLevel() >= FeatureLevel.MANAGED_SHARD_SETS) {
-            entry.setPreferenceSeed(context.getRoute().getGroupId());
-        }
-        if (command.hasActivate()) {
-            entry.setSettings(Settings.newBuilder()
-                    .setMaxClientCount(options.maxClientCount())
-                    .setMaxCachedResultBytes(options.maxCachedResultBytes())
-                    .setMaxResponseBytes(options.maxResponseBytes()));
-        }
+        CommandHandlers.getHandler(command).completeEntry(command, entry, this);
         if (acquisitionDelays.isCommandDelayed(command)) {
             // The refusal is logged, so that the retry of an executed write still gets its first result.
             entry.setWrite(request.getWrite().toBuilder().setCommand(WriteAdmission.FAILING_COMMAND))
@@ -161,7 +169,7 @@ final class WriteProcessor {
         }
         WriteCost cost = admission.admitWrite(entry, caller, upgrade.getLoggedLevel());
         Command admitted = entry.getWrite().getCommand();
-        if (!tryChargeWrite(cost, WriteAdmission.isEssential(admitted) || caller.isNode())
+        if (!tryChargeWrite(cost, CommandHandlers.getHandler(admitted).isHighPriority(admitted) || caller.isNode())
                 && !tryChargeDeletion(cost, admission.findDeletionStep(admitted, caller))) {
             return false;
         }
@@ -187,8 +195,8 @@ final class WriteProcessor {
         }
     }
 
-    private boolean tryChargeWrite(WriteCost cost, boolean isEssential) {
-        return backlog.hasRoom(cost) && context.tryChargeWrite(cost.getBytes(), isEssential);
+    private boolean tryChargeWrite(WriteCost cost, boolean isHighPriority) {
+        return backlog.hasRoom(cost) && context.tryChargeWrite(cost.getBytes(), isHighPriority);
     }
 
     private boolean tryChargeDeletion(WriteCost cost, @Nullable DeletionStep step) {
@@ -279,7 +287,7 @@ final class WriteProcessor {
             return;
         }
         LogEntry entry = submission.entry();
-        Response result = state.apply(opNumber, entry, budget);
+        Response result = executor.apply(opNumber, entry, budget);
         if (state.isSuspended()) {
             return;
         }
@@ -296,7 +304,7 @@ final class WriteProcessor {
             if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS) {
                 answerRenewal(request.toMessage(), caller, false);
             } else {
-                sendResult(request, caller, result);
+                sendResult(request, submission.entry(), caller, result);
             }
         }
         if (entry.hasExpireSessions()) {
@@ -317,19 +325,24 @@ final class WriteProcessor {
     }
 
     private void applyKeyWrite(LogWriter.Submission submission, KeyWrite write) {
-        Response result = state.applyKeyWrite(write);
+        Response result = executor.applyKeyWrite(write);
         log.removeOldestSubmission();
         ClientRequest request = Objects.requireNonNull(submission.request());
         Caller caller = Objects.requireNonNull(submission.caller());
         if (result == null) {
             caller.send(new KeyWriteResponse(request.id(), state.keys.getRevision(), write.isConditional()));
         } else {
-            sendResult(request, caller, result);
+            sendResult(request, submission.entry(), caller, result);
         }
     }
 
-    private void sendResult(ClientRequest request, Caller caller, Response result) {
-        Response translated = result.hasFailure() ? admission.translateResult(request.toMessage(), result) : result;
+    private void sendResult(ClientRequest request, LogEntry entry, Caller caller, Response result) {
+        Response translated = result.hasFailure()
+                ? admission.translateResult(
+                        request.toMessage().getWrite().getCommand(),
+                        entry.getWrite().getCommand(),
+                        result)
+                : result;
         caller.send(translated.toBuilder().setId(request.id()).build());
     }
 

@@ -1,27 +1,28 @@
 package io.viewstamp.statemachine.shards;
 
-import static io.viewstamp.statemachine.serving.RequestValidator.checkBounds;
+import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.JoinShardSetRequest;
 import io.viewstamp.protocol.Limits;
 import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.statemachine.RequestException;
-import io.viewstamp.statemachine.serving.RequestValidator;
+import io.viewstamp.statemachine.elections.ElectionRequestValidator;
 
-/** The part of {@link RequestValidator} for shard sets. */
+/** The checks of requests to shard sets that need no state. */
 public final class ShardRequestValidator {
     private ShardRequestValidator() {}
 
     public static void validateName(String name) {
         // Reserves characters for the suffix that makes the name of a shard.
-        checkBounds("shard_set name length", name.length(), 1, RequestValidator.MAX_NAME_CHARS - "/65535".length());
+        checkBounds(
+                "shard_set name length", name.length(), 1, ElectionRequestValidator.MAX_NAME_CHARS - "/65535".length());
     }
 
     public static void validateJoin(JoinShardSetRequest request) {
         validateName(request.getShardSet());
         checkCount("shard_count", request.getShardCount(), Limits.MAX_SHARD_COUNT);
-        RequestValidator.validateCandidateValue(request.getValue());
+        ElectionRequestValidator.validateCandidateValue(request.getValue());
         checkBounds("instance_id length", request.getInstanceId().length(), 0, Limits.MAX_INSTANCE_ID_CHARS);
         checkBounds("incarnation", request.getIncarnation(), 0, Long.MAX_VALUE);
         checkBounds("rejoin_timeout_millis", request.getRejoinTimeoutMillis(), 0, Limits.MAX_SHARD_TIMEOUT_MILLIS);
@@ -51,7 +52,7 @@ public final class ShardRequestValidator {
     }
 
     private static void validateWorkerName(String name) {
-        checkBounds("worker name length", name.length(), 1, RequestValidator.MAX_CANDIDATE_VALUE_BYTES);
+        checkBounds("worker name length", name.length(), 1, ElectionRequestValidator.MAX_CANDIDATE_VALUE_BYTES);
     }
 
     private static void checkCount(String name, int unsignedCount, int maxCount) {

@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.shards;
 
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.statemachine.RequestChecks;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.ManagedSetState;
 import io.viewstamp.statemachine.format.ShardMemberState;
@@ -8,7 +9,6 @@ import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.ShardState;
 import io.viewstamp.statemachine.format.WorkerState;
 import io.viewstamp.statemachine.log.LoggedTimers;
-import io.viewstamp.statemachine.serving.RequestValidator;
 import io.viewstamp.statemachine.sessions.SessionTable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +84,8 @@ final class ShardSetCodec {
      */
     static void restoreState(ManagedShardSet shardSet, ShardSetState state, SessionTable sessions) throws IOException {
         ManagedSetState managed = ManagedSetState.parseFrom(state.getManaged());
-        RequestValidator.checkBounds("election count", state.getShardsCount(), 1, Limits.MAX_SHARD_COUNT);
-        RequestValidator.checkBounds("shard_count", managed.getShardCount(), 1, state.getShardsCount());
+        RequestChecks.checkBounds("election count", state.getShardsCount(), 1, Limits.MAX_SHARD_COUNT);
+        RequestChecks.checkBounds("shard_count", managed.getShardCount(), 1, state.getShardsCount());
         shardSet.assignment.resize(managed.getShardCount());
         shardSet.formerShardCounts.addAll(managed.getFormerShardCountsList());
         shardSet.isAbandoned = managed.getAbandoned();
@@ -109,10 +109,10 @@ final class ShardSetCodec {
     }
 
     private static void restoreWorker(ManagedShardSet shardSet, WorkerState state) {
-        RequestValidator.checkBounds("worker_id", state.getId(), 1, Long.MAX_VALUE);
-        RequestValidator.checkBounds("weight", state.getWeight(), 1, Limits.MAX_WORKER_WEIGHT);
-        RequestValidator.checkBounds("max_shards", state.getMaxShards(), 1, Limits.MAX_SHARD_COUNT);
-        RequestValidator.checkBounds("accepted_shard_count", state.getAcceptedShardCount(), 1, Limits.MAX_SHARD_COUNT);
+        RequestChecks.checkBounds("worker_id", state.getId(), 1, Long.MAX_VALUE);
+        RequestChecks.checkBounds("weight", state.getWeight(), 1, Limits.MAX_WORKER_WEIGHT);
+        RequestChecks.checkBounds("max_shards", state.getMaxShards(), 1, Limits.MAX_SHARD_COUNT);
+        RequestChecks.checkBounds("accepted_shard_count", state.getAcceptedShardCount(), 1, Limits.MAX_SHARD_COUNT);
         if (state.getPhase() == WorkerState.Phase.UNRECOGNIZED) {
             throw new IllegalArgumentException(
                     "phase=" + state.getPhaseValue() + " of worker_id=" + state.getId() + " is unknown");

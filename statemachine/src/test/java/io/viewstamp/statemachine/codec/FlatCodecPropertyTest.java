@@ -16,6 +16,7 @@ import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.RandomKeyRequests;
 import io.viewstamp.statemachine.Requests;
 import io.viewstamp.statemachine.TestGroup;
+import io.viewstamp.statemachine.commands.LogExecutor;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.Records;
@@ -173,8 +174,8 @@ class FlatCodecPropertyTest {
                         .build();
                 KeyWrite write = KeyWrite.tryDecode(LogEntries.encode(entry));
 
-                Response expected = general.apply(opNumber, entry, new WorkBudget(Integer.MAX_VALUE));
-                Response result = flat.applyKeyWrite(write);
+                Response expected = new LogExecutor(general).apply(opNumber, entry, new WorkBudget(Integer.MAX_VALUE));
+                Response result = new LogExecutor(flat).applyKeyWrite(write);
 
                 assertThat(
                                 result == null
@@ -218,6 +219,7 @@ class FlatCodecPropertyTest {
     /** Returns a state with the clients 1 and 2, and session 1, which leads an election. */
     private static NamespaceState createState() {
         NamespaceState state = new NamespaceState();
+        LogExecutor executor = new LogExecutor(state);
         Settings settings = Settings.newBuilder()
                 .setMaxClientCount(2)
                 .setMaxCachedResultBytes(3000)
@@ -235,7 +237,7 @@ class FlatCodecPropertyTest {
                     .setWrite(Write.newBuilder().setCommand(command))
                     .setSettings(settings)
                     .build();
-            assertThat(state.apply(opNumber++, entry, new WorkBudget(Integer.MAX_VALUE))
+            assertThat(executor.apply(opNumber++, entry, new WorkBudget(Integer.MAX_VALUE))
                             .hasWrite())
                     .isTrue();
         }

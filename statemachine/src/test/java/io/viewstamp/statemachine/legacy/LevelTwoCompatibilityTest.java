@@ -19,6 +19,7 @@ import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestGroup;
+import io.viewstamp.statemachine.commands.LogExecutor;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -64,6 +65,7 @@ class LevelTwoCompatibilityTest {
     /** Bypasses the primary, whose choice of entries may differ between releases. */
     static final class RandomLog {
         private final NamespaceState state = new NamespaceState();
+        private final LogExecutor executor = new LogExecutor(state);
         private final Random random = new Random(1);
         private final CRC32C checksum = new CRC32C();
         private long opNumber;
@@ -87,7 +89,7 @@ class LevelTwoCompatibilityTest {
                 }
             }
             Command.Builder seal = Command.newBuilder().setSeal(Empty.getDefaultInstance());
-            state.apply(++opNumber, toEntry(seal).build(), new WorkBudget(Integer.MAX_VALUE));
+            executor.apply(++opNumber, toEntry(seal).build(), new WorkBudget(Integer.MAX_VALUE));
             return checksum.getValue() + state.getInfo().getRevision();
         }
 
@@ -179,7 +181,7 @@ class LevelTwoCompatibilityTest {
         }
 
         private void applyEntry(LogEntry.Builder entry) {
-            checksum.update(state.apply(++opNumber, entry.build(), new WorkBudget(Integer.MAX_VALUE))
+            checksum.update(executor.apply(++opNumber, entry.build(), new WorkBudget(Integer.MAX_VALUE))
                     .toByteArray());
         }
     }

@@ -24,6 +24,7 @@ import io.viewstamp.protocol.Request;
 import io.viewstamp.statemachine.HistoryLimits;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.TestGroup;
+import io.viewstamp.statemachine.commands.KeyRequestValidator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ class LimitsTest {
         assertThat(group.getFailureCode(executeAll(put("a", largestValue), put("b", largestValue))))
                 .isEqualTo(FailureCode.LIMIT_EXCEEDED);
         Command.Builder nested = put("k", "v");
-        for (int depth = 0; depth <= RequestValidator.MAX_TXN_DEPTH; depth++) {
+        for (int depth = 0; depth <= KeyRequestValidator.MAX_TXN_DEPTH; depth++) {
             nested = executeAll(nested);
         }
         assertThat(group.getFailureCode(nested)).isEqualTo(FailureCode.LIMIT_EXCEEDED);

@@ -22,7 +22,7 @@ import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.TestCaller;
 import io.viewstamp.statemachine.TestFleet;
 import io.viewstamp.statemachine.TestGroup;
-import io.viewstamp.statemachine.serving.RequestValidator;
+import io.viewstamp.statemachine.elections.ElectionRequestValidator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,7 +65,7 @@ class ShardSetTest {
     private static Command.Builder joinWithLargestValue(String name, int shardCount, long sessionId) {
         Command.Builder join = joinShardSet(name, shardCount, sessionId);
         join.getJoinShardSetBuilder()
-                .setValue(ByteString.copyFrom(new byte[RequestValidator.MAX_CANDIDATE_VALUE_BYTES]));
+                .setValue(ByteString.copyFrom(new byte[ElectionRequestValidator.MAX_CANDIDATE_VALUE_BYTES]));
         return join;
     }
 

@@ -1,8 +1,8 @@
 package io.viewstamp.testkit.release;
 
-import io.viewstamp.statemachine.serving.NamespaceService;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.Snapshot;
+import io.viewstamp.statemachine.serving.NamespaceService;
 import io.viewstamp.storage.LocalDataDirectory;
 import io.viewstamp.storage.Storage;
 import io.viewstamp.storage.StorageEnvironment;

@@ -1,12 +1,9 @@
-package io.viewstamp.statemachine.admission;
+package io.viewstamp.statemachine.cost;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.Compare;
 import io.viewstamp.protocol.DeleteRangeRequest;
-import io.viewstamp.protocol.JoinShardSetRequest;
-import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.RangeRequest;
 import io.viewstamp.protocol.TxnOperation;
@@ -77,27 +74,21 @@ public final class WriteCost {
         return cost;
     }
 
-    /** @param growthBytes the state that the command adds, if it is not an operation on keys */
-    static WriteCost estimateWrite(Write write, long growthBytes, NamespaceState state, WriteBacklog backlog) {
+    /** Returns the cost of the log entry of {@code write}, to which the handler of its command adds that of the execution. */
+    public static WriteCost forEntry(Write write, NamespaceState state, WriteBacklog backlog) {
         WriteCost cost = new WriteCost(state, backlog);
         cost.entryBytes = write.getSerializedSize();
-        Command command = write.getCommand();
-        switch (command.getBodyCase()) {
-            case PUT -> cost.addPut(command.getPut());
-            case DELETE_RANGE -> cost.addDeletion(command.getDeleteRange());
-            case TXN -> cost.addTransaction(command.getTxn());
-            case REGISTER_CLIENT -> cost.effectBytes = HeapSizes.CLIENT_BYTES;
-            default -> cost.effectBytes = growthBytes;
-        }
-        if (command.hasJoinShardSet()) {
-            JoinShardSetRequest join = command.getJoinShardSet();
-            cost.shardSetSize = new ShardSetSize(
-                    join.getShardSet(), join.getShardCount(), join.getValue().size());
-        } else if (command.getManageShardSet().hasResize() && growthBytes > 0) {
-            ManageShardSetRequest request = command.getManageShardSet();
-            cost.shardSetSize = new ShardSetSize(request.getShardSet(), request.getResize(), 0);
-        }
         return cost;
+    }
+
+    /** Adds state other than keys. */
+    public void addStateBytes(long bytes) {
+        effectBytes += bytes;
+    }
+
+    /** Records the size that a join or a resize may give the set {@code name}. */
+    public void setShardSetSize(String name, int shardCount, int valueBytes) {
+        shardSetSize = new ShardSetSize(name, shardCount, valueBytes);
     }
 
     public long getBytes() {
@@ -105,7 +96,7 @@ public final class WriteCost {
         return ENTRY_OVERHEAD_BYTES + Math.max(entryBytes, effectBytes) + Math.min(resultBytes, maxResultBytes);
     }
 
-    long getResultBytes() {
+    public long getResultBytes() {
         return resultBytes;
     }
 
@@ -127,7 +118,7 @@ public final class WriteCost {
     }
 
     /** Only one branch runs, so each figure is that of the branch in which it is higher. */
-    private void addTransaction(TxnRequest txn) {
+    public void addTransaction(TxnRequest txn) {
         for (Compare compare : txn.getComparesList()) {
             if (!compare.getRangeEnd().isEmpty()) {
                 recordCount += state.keys.tree.countRecords(KeyRange.of(compare.getKey(), compare.getRangeEnd()));
@@ -160,7 +151,7 @@ public final class WriteCost {
         return cost;
     }
 
-    private void addPut(PutRequest put) {
+    public void addPut(PutRequest put) {
         addPut(put.getKey().toByteArray(), put.getValue().size(), put.getKeepValue(), put.getReturnPrevious());
     }
 
@@ -194,7 +185,7 @@ public final class WriteCost {
         return Math.max(record == null ? 0 : record.length, backlog.getLargestValueBytes(key));
     }
 
-    private void addDeletion(DeleteRangeRequest deletion) {
+    public void addDeletion(DeleteRangeRequest deletion) {
         KeyRange range = KeyRange.of(deletion.getKey(), deletion.getRangeEnd());
         int count = state.keys.tree.countRecords(range);
         recordCount += count;

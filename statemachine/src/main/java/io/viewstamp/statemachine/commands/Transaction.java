@@ -1,4 +1,4 @@
-package io.viewstamp.statemachine.keys;
+package io.viewstamp.statemachine.commands;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.Compare;
@@ -12,6 +12,12 @@ import io.viewstamp.protocol.TxnOperationResult;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.TxnResponse;
 import io.viewstamp.statemachine.RequestException;
+import io.viewstamp.statemachine.keys.KeyRange;
+import io.viewstamp.statemachine.keys.KeyReader;
+import io.viewstamp.statemachine.keys.KeyTree;
+import io.viewstamp.statemachine.keys.RangeRead;
+import io.viewstamp.statemachine.keys.Records;
+import io.viewstamp.statemachine.keys.ResponseLimit;
 import io.viewstamp.statemachine.legacy.AcquisitionLimit;
 import io.viewstamp.statemachine.legacy.LockKeys;
 import io.viewstamp.statemachine.namespace.NamespaceState;
@@ -22,7 +28,6 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Executes a transaction. As in etcd, all comparisons, nested ones included, see the state before the first operation. */
@@ -220,19 +225,6 @@ public final class Transaction implements ResumableTask<TxnResponse> {
             }
             return null;
         };
-    }
-
-    /** Visits the operations of all branches of {@code request}, nested ones included. */
-    public static void forEachOperation(TxnRequest request, Consumer<TxnOperation> action) {
-        for (List<TxnOperation> operations : List.of(request.getSuccessList(), request.getFailureList())) {
-            for (TxnOperation operation : operations) {
-                if (operation.hasTxn()) {
-                    forEachOperation(operation.getTxn(), action);
-                } else {
-                    action.accept(operation);
-                }
-            }
-        }
     }
 
     /**

@@ -1,4 +1,4 @@
-package io.viewstamp.statemachine.admission;
+package io.viewstamp.statemachine.cost;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,8 @@
-package io.viewstamp.statemachine.admission;
+package io.viewstamp.statemachine.cost;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.viewstamp.statemachine.admission.WriteCost.ShardSetSize;
+import io.viewstamp.statemachine.cost.WriteCost.ShardSetSize;
 import io.viewstamp.statemachine.keys.KeyRange;
 import java.util.ArrayDeque;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.viewstamp.statemachine.admission;
+package io.viewstamp.statemachine.cost;
 
 import static io.viewstamp.statemachine.Requests.executeAll;
 import static io.viewstamp.statemachine.Requests.put;

@@ -1,0 +1,77 @@
+package io.viewstamp.statemachine.commands;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.statemachine.DeletionStep;
+import io.viewstamp.statemachine.cost.GrowthEstimator;
+import io.viewstamp.statemachine.cost.WriteCost;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validation, cost and execution of one family of commands. Handlers have no state. The level that a command needs
+ * is in {@link io.viewstamp.protocol.FeatureGate}, because clients check it too.
+ */
+public interface CommandHandler {
+    Set<Command.BodyCase> getCommands();
+
+    /**
+     * Returns true if the commands are accepted from nodes only, and also while the namespace is not active. They bypass
+     * the client table, and must therefore be idempotent.
+     */
+    default boolean isLifecycleHandler() {
+        return false;
+    }
+
+    /** Throws a {@code RequestException} if no state could accept {@code command}. Runs before the command is logged. */
+    void validate(Command command);
+
+    /** Adds to {@code entry} the inputs of the execution that are in neither the command nor the state. */
+    default void completeEntry(Command command, LogEntry.Builder entry, PrimaryInputs inputs) {}
+
+    /**
+     * Executes one step of {@code command} on every replica. A {@code RequestException} rolls back only the changes of
+     * keys, so every other change must follow all checks. Each step starts from the top, so everything before {@link
+     * EntryExecution#advanceTask} must be idempotent.
+     */
+    void execute(Command command, EntryExecution execution, CommandResult.Builder result);
+
+    /** Adds the parts of {@code result} that depend on the grants which follow a successful execution. */
+    default void completeResult(Command command, NamespaceState state, CommandResult.Builder result) {}
+
+    /** Returns the heap bytes that {@code command} may add to the state. With 0, no lack of memory for state refuses it. */
+    default long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+        return 0;
+    }
+
+    /** Adds the memory and the work of the execution to {@code cost}. */
+    default void addCost(Command command, GrowthEstimator estimator, WriteCost cost) {
+        cost.addStateBytes(estimateGrowth(command, estimator, false));
+    }
+
+    /** For a command with growth: returns false if that growth consists only of its cached result. */
+    default boolean enlargesState(Command command, GrowthEstimator estimator) {
+        return true;
+    }
+
+    /** Returns true if {@code command} precedes bulk writes: a deletion, or a command of a session, election or lock. */
+    default boolean isHighPriority(Command command) {
+        return true;
+    }
+
+    /** Returns true if the {@code addedBytes} of {@code command} may come from the memory reserved for coordination. */
+    default boolean mayUseReserve(Command command, GrowthEstimator estimator, long addedBytes) {
+        return true;
+    }
+
+    /** Returns null unless a client needs {@code command} to delete keys. */
+    default @Nullable DeletionStep findDeletionStep(Command command, GrowthEstimator estimator) {
+        return null;
+    }
+
+    static IllegalStateException newForeignCommandException(Command command) {
+        return new IllegalStateException("command=" + command.getBodyCase() + " belongs to another handler");
+    }
+}

@@ -1,0 +1,78 @@
+package io.viewstamp.statemachine.commands;
+
+import static io.viewstamp.statemachine.elections.ElectionRequestValidator.validateCandidateValue;
+import static io.viewstamp.statemachine.elections.ElectionRequestValidator.validateElectionName;
+
+import io.viewstamp.protocol.CampaignRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.statemachine.cost.GrowthEstimator;
+import io.viewstamp.statemachine.elections.ElectionBudget;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Campaigns, resignations and proclamations. A resignation also releases a shard. */
+final class ElectionCommands implements CommandHandler {
+    @Override
+    public Set<Command.BodyCase> getCommands() {
+        return EnumSet.of(Command.BodyCase.CAMPAIGN, Command.BodyCase.RESIGN, Command.BodyCase.PROCLAIM);
+    }
+
+    @Override
+    public void validate(Command command) {
+        switch (command.getBodyCase()) {
+            case CAMPAIGN -> {
+                validateElectionName(command.getCampaign().getElection());
+                validateCandidateValue(command.getCampaign().getValue());
+            }
+            case RESIGN -> validateElectionName(command.getResign().getElection());
+            case PROCLAIM -> {
+                validateElectionName(command.getProclaim().getFence().getElection());
+                validateCandidateValue(command.getProclaim().getValue());
+            }
+            default -> throw CommandHandler.newForeignCommandException(command);
+        }
+    }
+
+    @Override
+    public void execute(Command command, EntryExecution execution, CommandResult.Builder result) {
+        NamespaceState state = execution.getState();
+        switch (command.getBodyCase()) {
+            case CAMPAIGN -> {
+                CampaignRequest request = command.getCampaign();
+                state.elections.campaign(
+                        request.getElection(), state.sessions.getSession(request.getSession()), request.getValue());
+            }
+            case RESIGN ->
+                state.elections.resign(
+                        command.getResign(),
+                        state.sessions.getSession(command.getResign().getSession()));
+            case PROCLAIM ->
+                state.elections.proclaim(
+                        command.getProclaim().getFence(), command.getProclaim().getValue());
+            default -> throw CommandHandler.newForeignCommandException(command);
+        }
+    }
+
+    @Override
+    public void completeResult(Command command, NamespaceState state, CommandResult.Builder result) {
+        if (command.hasCampaign()) {
+            result.setLeader(
+                    state.elections.getLeaderInfo(command.getCampaign().getElection(), state.keys.getRevision()));
+        }
+    }
+
+    @Override
+    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+        return switch (command.getBodyCase()) {
+            case CAMPAIGN -> {
+                CampaignRequest request = command.getCampaign();
+                yield estimator.estimateElections(
+                        ElectionBudget.getEntryBytes(request.getElection(), request.getValue()), 1, 0);
+            }
+            case PROCLAIM -> command.getSerializedSize();
+            default -> 0;
+        };
+    }
+}

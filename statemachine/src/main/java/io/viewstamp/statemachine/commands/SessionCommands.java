@@ -1,0 +1,76 @@
+package io.viewstamp.statemachine.commands;
+
+import static io.viewstamp.statemachine.RequestChecks.checkBounds;
+
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.Limits;
+import io.viewstamp.statemachine.cost.GrowthEstimator;
+import io.viewstamp.statemachine.legacy.AcquisitionLimit;
+import io.viewstamp.statemachine.namespace.GrantDelay;
+import io.viewstamp.statemachine.namespace.HeapSizes;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.sessions.Session;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Opens, closes and revokes sessions. */
+final class SessionCommands implements CommandHandler {
+    /** The limit of etcd. */
+    private static final long MAX_SESSION_TTL_MILLIS = 9_000_000_000_000L;
+
+    @Override
+    public Set<Command.BodyCase> getCommands() {
+        return EnumSet.of(
+                Command.BodyCase.OPEN_SESSION, Command.BodyCase.CLOSE_SESSION, Command.BodyCase.REVOKE_SESSION);
+    }
+
+    @Override
+    public void validate(Command command) {
+        switch (command.getBodyCase()) {
+            case OPEN_SESSION ->
+                checkBounds(
+                        "ttl_millis",
+                        command.getOpenSession().getTtlMillis(),
+                        Limits.MIN_SESSION_TTL_MILLIS,
+                        MAX_SESSION_TTL_MILLIS);
+            case CLOSE_SESSION, REVOKE_SESSION -> {}
+            default -> throw CommandHandler.newForeignCommandException(command);
+        }
+    }
+
+    @Override
+    public void execute(Command command, EntryExecution execution, CommandResult.Builder result) {
+        NamespaceState state = execution.getState();
+        switch (command.getBodyCase()) {
+            case OPEN_SESSION -> {
+                if (command.getOpenSession().getSessionId() != 0) {
+                    // The holder of this id in the previous group could renew the new session.
+                    GrantDelay.checkElapsed(state);
+                }
+                Session session = state.shardSets.incarnations.executeWithNextNumber(
+                        state,
+                        execution.getOpNumber(),
+                        generation -> state.sessions.openSession(command.getOpenSession(), generation));
+                state.effects.openedSession = session;
+                result.setSession(state.describeSession(session, session.ttlMillis));
+            }
+            case CLOSE_SESSION ->
+                execution.deleteSessionKeys(
+                        () -> List.of(state.sessions.getSession(command.getCloseSession())),
+                        AcquisitionLimit.UNLIMITED,
+                        closed -> execution.endSession(closed.getFirst(), false));
+            case REVOKE_SESSION ->
+                execution.revokeSessions(
+                        () -> List.of(state.sessions.getSession(command.getRevokeSession())),
+                        AcquisitionLimit.fromCommand(state, command));
+            default -> throw CommandHandler.newForeignCommandException(command);
+        }
+    }
+
+    @Override
+    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+        return command.hasOpenSession() ? HeapSizes.SESSION_BYTES : 0;
+    }
+}

@@ -1,0 +1,116 @@
+package io.viewstamp.statemachine.commands;
+
+import io.viewstamp.protocol.ClearStuckMemberRequest;
+import io.viewstamp.protocol.Command;
+import io.viewstamp.protocol.CommandResult;
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.JoinShardSetRequest;
+import io.viewstamp.protocol.LeaveShardSetRequest;
+import io.viewstamp.protocol.ManageShardSetRequest;
+import io.viewstamp.protocol.ShardMembershipInfo;
+import io.viewstamp.statemachine.cost.GrowthEstimator;
+import io.viewstamp.statemachine.cost.WriteCost;
+import io.viewstamp.statemachine.format.LogEntry;
+import io.viewstamp.statemachine.legacy.AcquisitionLimit;
+import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.shards.ShardRequestValidator;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** The commands of a shard set's members and operators. */
+final class ShardCommands implements CommandHandler {
+    @Override
+    public Set<Command.BodyCase> getCommands() {
+        return EnumSet.of(
+                Command.BodyCase.JOIN_SHARD_SET,
+                Command.BodyCase.LEAVE_SHARD_SET,
+                Command.BodyCase.START_LEAVING_SHARD_SET,
+                Command.BodyCase.CLEAR_STUCK_MEMBER,
+                Command.BodyCase.MANAGE_SHARD_SET);
+    }
+
+    @Override
+    public void validate(Command command) {
+        switch (command.getBodyCase()) {
+            case JOIN_SHARD_SET -> ShardRequestValidator.validateJoin(command.getJoinShardSet());
+            case LEAVE_SHARD_SET ->
+                ShardRequestValidator.validateName(command.getLeaveShardSet().getShardSet());
+            case START_LEAVING_SHARD_SET ->
+                ShardRequestValidator.validateName(
+                        command.getStartLeavingShardSet().getShardSet());
+            case CLEAR_STUCK_MEMBER ->
+                ShardRequestValidator.validateName(command.getClearStuckMember().getShardSet());
+            case MANAGE_SHARD_SET -> ShardRequestValidator.validateOperation(command.getManageShardSet());
+            default -> throw CommandHandler.newForeignCommandException(command);
+        }
+    }
+
+    @Override
+    public void execute(Command command, EntryExecution execution, CommandResult.Builder result) {
+        NamespaceState state = execution.getState();
+        switch (command.getBodyCase()) {
+            case JOIN_SHARD_SET -> {
+                JoinShardSetRequest request = command.getJoinShardSet();
+                ShardMembershipInfo membership = state.shardSets.incarnations.executeWithNextNumber(
+                        state,
+                        execution.getOpNumber(),
+                        maxIncarnation -> state.shardSets.join(
+                                request,
+                                state.sessions.getSession(request.getSession()),
+                                execution.getOpNumber(),
+                                maxIncarnation,
+                                execution.getEntry().getPreferenceSeed()));
+                if (membership != null) {
+                    result.setMembership(membership);
+                }
+            }
+            case LEAVE_SHARD_SET -> {
+                LeaveShardSetRequest request = command.getLeaveShardSet();
+                state.shardSets.leave(request.getShardSet(), state.sessions.getSession(request.getSession()));
+            }
+            case START_LEAVING_SHARD_SET -> {
+                LeaveShardSetRequest request = command.getStartLeavingShardSet();
+                state.shardSets.startLeaving(request.getShardSet(), state.sessions.getSession(request.getSession()));
+            }
+            case CLEAR_STUCK_MEMBER -> {
+                ClearStuckMemberRequest request = command.getClearStuckMember();
+                state.shardSets.clearStuckMember(
+                        request.getShardSet(), state.sessions.getSession(request.getSession()));
+            }
+            case MANAGE_SHARD_SET ->
+                execution.revokeSessions(
+                        () -> state.shardSets.manage(command.getManageShardSet()), AcquisitionLimit.UNLIMITED);
+            default -> throw CommandHandler.newForeignCommandException(command);
+        }
+    }
+
+    @Override
+    public void completeEntry(Command command, LogEntry.Builder entry, PrimaryInputs inputs) {
+        if (command.hasJoinShardSet() && inputs.getLoggedFeatureLevel() >= FeatureLevel.MANAGED_SHARD_SETS) {
+            entry.setPreferenceSeed(inputs.getGroupId());
+        }
+    }
+
+    @Override
+    public long estimateGrowth(Command command, GrowthEstimator estimator, boolean subtractReplaced) {
+        return switch (command.getBodyCase()) {
+            case JOIN_SHARD_SET -> estimator.estimateGrowth(command.getJoinShardSet());
+            case MANAGE_SHARD_SET -> estimator.estimateGrowth(command.getManageShardSet());
+            default -> 0;
+        };
+    }
+
+    @Override
+    public void addCost(Command command, GrowthEstimator estimator, WriteCost cost) {
+        long growthBytes = estimateGrowth(command, estimator, false);
+        cost.addStateBytes(growthBytes);
+        if (command.hasJoinShardSet()) {
+            JoinShardSetRequest join = command.getJoinShardSet();
+            cost.setShardSetSize(
+                    join.getShardSet(), join.getShardCount(), join.getValue().size());
+        } else if (command.getManageShardSet().hasResize() && growthBytes > 0) {
+            ManageShardSetRequest request = command.getManageShardSet();
+            cost.setShardSetSize(request.getShardSet(), request.getResize(), 0);
+        }
+    }
+}
