@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Runs a workload, checks every answer and reports rates and latencies.",
-        subcommands = {CallsCommand.class, LatencyCommand.class})
+        subcommands = {CallsCommand.class, LatencyCommand.class, OwnershipCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
     @Spec
@@ -184,6 +184,10 @@ public final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "TLS with --endpoints needs --credentials, which applies to nothing else");
         }
+        checkOutputDirectory(outputDirectory);
+    }
+
+    static void checkOutputDirectory(@Nullable Path outputDirectory) {
         if (outputDirectory != null && Files.exists(outputDirectory.resolve("history"))) {
             throw new IllegalArgumentException("--output-directory=" + outputDirectory + " already contains a history");
         }
@@ -191,22 +195,10 @@ public final class BenchCommand implements Callable<Integer> {
 
     private int runOnOwnCluster(Workload workload) throws IOException, InterruptedException {
         boolean partitioned = faultOptions.listFaults().contains(Fault.PARTITION);
-        if (partitioned) {
-            try {
-                PacketFilter.checkAvailable();
-            } catch (IllegalStateException e) {
-                throw new ParameterException(
-                        spec.commandLine(), "the fault 'partition' needs root, ip and nft, but " + e.getMessage(), e);
-            }
-            if (!PacketFilter.hasPrivateNetwork()) {
-                return PacketFilter.relaunchInPrivateNetwork();
-            }
+        if (partitioned && needsPrivateNetwork(spec)) {
+            return PacketFilter.relaunchInPrivateNetwork();
         }
-        CoreAssignment cores = CoreAssignment.assignCores(
-                CoreAssignment.listAllowedCores(), workload.nodeCount(), workload.serverCoreCount());
-        if (cores.isPinned()) {
-            cores = DiskInterrupts.findCore().map(cores::excludeGeneratorCore).orElse(cores);
-        }
+        CoreAssignment cores = CoreAssignment.assignAllowedCores(workload.nodeCount(), workload.serverCoreCount());
         List<String> jvmOptions = new ArrayList<>(stages ? StageAttribution.NODE_JVM_OPTIONS : List.of());
         jvmOptions.addAll(nodeJvmOptions);
         try (Driver.Cluster cluster = driver.startCluster(new Driver.Layout(
@@ -223,6 +215,17 @@ public final class BenchCommand implements Callable<Integer> {
                 cluster.getUnexpectedExits().forEach(spec.commandLine().getErr()::println);
             }
         }
+    }
+
+    /** Returns whether a run with partitions has yet to enter a network namespace. Throws if it cannot have one. */
+    static boolean needsPrivateNetwork(CommandSpec command) throws IOException {
+        try {
+            PacketFilter.checkAvailable();
+        } catch (IllegalStateException e) {
+            throw new ParameterException(
+                    command.commandLine(), "the fault 'partition' needs root, ip and nft, but " + e.getMessage(), e);
+        }
+        return !PacketFilter.hasPrivateNetwork();
     }
 
     private List<String> listGeneratorJvmOptions(LoadSettings settings) {

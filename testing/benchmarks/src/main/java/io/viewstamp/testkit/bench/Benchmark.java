@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -103,10 +102,8 @@ final class Benchmark {
     /** A repeated fault gets a number: "kill", "kill_2". */
     private void reportFaults(
             List<FaultSequence.Episode> episodes, double steadyP99Millis, @Nullable StageReporter stageReporter) {
-        Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
         for (FaultSequence.Episode episode : episodes) {
-            int count = counts.merge(episode.fault(), 1, Integer::sum);
-            String name = episode.fault().name().toLowerCase(Locale.ROOT) + (count == 1 ? "" : "_" + count);
+            String name = report.chooseUnusedName(episode.fault().name().toLowerCase(Locale.ROOT));
             new FaultReport(run, episode, steadyP99Millis).addTo(report, name, stageReporter);
         }
     }

@@ -29,6 +29,14 @@ public record CoreAssignment(List<List<Integer>> coresByNode, List<Integer> gene
                 cores.subList(nodeCount * coresPerNode, cores.size()));
     }
 
+    /** Splits the cores of this process, and keeps pinned generators off the one that handles the disk's interrupts. */
+    static CoreAssignment assignAllowedCores(int nodeCount, int serverCoreCount) throws IOException {
+        CoreAssignment cores = assignCores(listAllowedCores(), nodeCount, serverCoreCount);
+        return cores.isPinned()
+                ? DiskInterrupts.findCore().map(cores::excludeGeneratorCore).orElse(cores)
+                : cores;
+    }
+
     public static List<Integer> listAllowedCores() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))

@@ -29,24 +29,30 @@ record CpuTimes(long timeNanos, Duration servers, Duration generators, Duration 
 
     /** {@code cluster} is null if the servers run elsewhere. */
     static CpuTimes read(Driver.@Nullable Cluster cluster, LoadRun run) {
+        return read(cluster == null ? Duration.ZERO : cluster.getCpuTime(), run.getGeneratorCpuTime());
+    }
+
+    static CpuTimes read(Duration servers, Duration generators) {
         try {
             String[] totals =
                     Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
             return new CpuTimes(
                     System.nanoTime(),
-                    cluster == null ? Duration.ZERO : cluster.getCpuTime(),
-                    run.getGeneratorCpuTime(),
+                    servers,
+                    generators,
                     CLOCK_TICK.multipliedBy(Long.parseLong(totals[STEAL_COLUMN])));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The servers' figure requires that none has restarted, and is NaN if they run elsewhere. */
+    /** The servers' figure is too low if one has restarted, and NaN if they run elsewhere or it would be negative. */
     Usage getUsageSince(CpuTimes start) {
         double elapsedNanos = (double) (timeNanos - start.timeNanos);
         return new Usage(
-                servers.isZero() ? Double.NaN : servers.minus(start.servers).toNanos() / elapsedNanos,
+                servers.compareTo(start.servers) <= 0
+                        ? Double.NaN
+                        : servers.minus(start.servers).toNanos() / elapsedNanos,
                 generators.minus(start.generators).toNanos() / elapsedNanos,
                 steal.minus(start.steal).toNanos() / elapsedNanos);
     }

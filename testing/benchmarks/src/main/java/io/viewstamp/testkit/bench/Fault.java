@@ -1,5 +1,7 @@
 package io.viewstamp.testkit.bench;
 
+import io.viewstamp.testkit.cluster.PacketFilter;
+import io.viewstamp.testkit.cluster.ServerProcess;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -30,6 +32,25 @@ enum Fault {
             }
         }
         return faults;
+    }
+
+    /** Injects a fault that affects one server, and returns the action that removes it. */
+    Runnable injectInto(ServerProcess server) {
+        return switch (this) {
+            case KILL -> {
+                server.kill();
+                yield server::launch;
+            }
+            case PAUSE -> {
+                server.pause();
+                yield server::resume;
+            }
+            case PARTITION -> {
+                PacketFilter.isolateServer(server);
+                yield PacketFilter::removeRules;
+            }
+            default -> throw new IllegalStateException("fault=" + this + " is not the fault of one server");
+        };
     }
 
     String getOptionName() {

@@ -1,6 +1,5 @@
 package io.viewstamp.testkit.bench;
 
-import io.viewstamp.testkit.cluster.PacketFilter;
 import io.viewstamp.testkit.cluster.ProcessFaultInjector;
 import io.viewstamp.testkit.cluster.ServerProcess;
 import io.viewstamp.testkit.driver.Driver;
@@ -61,9 +60,7 @@ final class FaultSequence {
         ServerProcess target = placements.values().iterator().next().primary();
         LOG.info("{}; {} leads the busiest namespace", fault.getOptionName(), target.getName());
         Times times = switch (fault) {
-            case KILL -> failTemporarily(target::kill, target::launch);
-            case PAUSE -> failTemporarily(target::pause, target::resume);
-            case PARTITION -> partitionServer(target);
+            case KILL, PAUSE, PARTITION -> failTemporarily(fault, target);
             case ROLLING_RESTART -> restartOneByOne();
             case RESTART_ALL -> restartAll();
             case DEPLOY -> deployWorkers(target);
@@ -81,9 +78,9 @@ final class FaultSequence {
                 CpuTimes.read(null, run).getUsageSince(cpuBefore));
     }
 
-    private Times failTemporarily(Runnable inject, Runnable remove) throws InterruptedException {
+    private Times failTemporarily(Fault fault, ServerProcess target) throws InterruptedException {
         long faultNanos = System.nanoTime();
-        inject.run();
+        Runnable remove = fault.injectInto(target);
         Thread.sleep(options.outage);
         LOG.info("the node returns");
         long returnNanos = System.nanoTime();
@@ -91,15 +88,11 @@ final class FaultSequence {
         return waitUntilHealthy(faultNanos, returnNanos);
     }
 
-    private Times partitionServer(ServerProcess target) throws InterruptedException {
-        return failTemporarily(() -> PacketFilter.isolateServer(target), PacketFilter::removeRules);
-    }
-
     private Times deployWorkers(ServerProcess target) throws InterruptedException {
         long startNanos = System.nanoTime();
         run.startDeploy();
         Thread.sleep(Math.round(1000 * run.getWorkload().deploySeconds() / 3));
-        Times kill = failTemporarily(target::kill, target::launch);
+        Times kill = failTemporarily(Fault.KILL, target);
         run.waitUntilDeployed();
         return new Times(startNanos, kill.faultNanos(), kill.returnNanos(), kill.healthyNanos());
     }

@@ -29,6 +29,15 @@ public final class Report {
         return this;
     }
 
+    /** Returns {@code name}, or for a repeated one the first unused of "name_2", "name_3" and so on. */
+    String chooseUnusedName(String name) {
+        String candidate = name;
+        for (int number = 2; fields.has(candidate); number++) {
+            candidate = name + "_" + number;
+        }
+        return candidate;
+    }
+
     public Report addReport(String name, Report nested) {
         fields.set(name, nested.fields);
         return this;

@@ -1,10 +1,14 @@
 package io.viewstamp.testkit.driver;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.client.ShardOwners;
+import io.viewstamp.client.StreamListener;
+import io.viewstamp.testkit.history.Result;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One client's linearizable operations on one namespace. */
@@ -17,6 +21,14 @@ public interface DriverNamespace {
     record Reply(long revision, boolean changed, @Nullable ByteString value, long modRevision) {
         public static Reply written(long revision) {
             return new Reply(revision, true, null, revision);
+        }
+
+        /** {@code valueFormatter} returns the form in which the history has a value. */
+        public Result toResult(Function<ByteString, String> valueFormatter) {
+            if (value != null) {
+                return Result.found(revision, valueFormatter.apply(value), modRevision);
+            }
+            return changed ? Result.written(revision) : Result.atRevision(revision);
         }
     }
 
@@ -56,4 +68,9 @@ public interface DriverNamespace {
     CompletableFuture<Watch> watchPrefix(String prefix, long startRevision, WatchListener listener);
 
     CompletableFuture<DriverSession> openSession(Duration ttl);
+
+    /** Passes the owners of {@code shardSet} to {@code listener}, and then a table after each change. */
+    default CompletableFuture<?> observeShardSet(String shardSet, StreamListener<ShardOwners> listener) {
+        throw new UnsupportedOperationException("this system has no shard sets; use router_count=0");
+    }
 }

@@ -9,7 +9,7 @@ import io.viewstamp.testkit.history.Result;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-record ViewstampDriverClient(ViewstampClient client) implements DriverClient {
+public record ViewstampDriverClient(ViewstampClient client) implements DriverClient {
     @Override
     public DriverNamespace openNamespace(String name) {
         return new ViewstampDriverNamespace(client.getNamespace(name));

@@ -13,6 +13,8 @@ import io.viewstamp.client.Session;
 import io.viewstamp.client.ShardListener;
 import io.viewstamp.client.ShardMembership;
 import io.viewstamp.client.ShardOptions;
+import io.viewstamp.client.ShardOwners;
+import io.viewstamp.client.StreamListener;
 import io.viewstamp.client.Transaction;
 import io.viewstamp.client.ViewstampException;
 import io.viewstamp.client.WatchEvent;
@@ -130,6 +132,11 @@ final class ViewstampDriverNamespace implements DriverNamespace {
     @Override
     public CompletableFuture<DriverSession> openSession(Duration ttl) {
         return namespace.openSessionAsync(ttl).thenApply(SessionAdapter::new);
+    }
+
+    @Override
+    public CompletableFuture<?> observeShardSet(String shardSet, StreamListener<ShardOwners> listener) {
+        return namespace.observeShardSetAsync(shardSet, listener);
     }
 
     private record ListenerAdapter(WatchListener listener) implements io.viewstamp.client.WatchListener {

@@ -38,7 +38,7 @@ final class Candidate {
                     }
                     return (Void) null;
                 })
-                .exceptionally(LoopContext::exitOnFailure);
+                .exceptionally(Futures::exitOnFailure);
     }
 
     private void startLeading(DriverSession.Grant grant) {
@@ -78,6 +78,6 @@ final class Candidate {
                     campaign();
                     return (Void) null;
                 })
-                .exceptionally(LoopContext::exitOnFailure);
+                .exceptionally(Futures::exitOnFailure);
     }
 }

@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
-/** Combinators for the steps before and after a measurement. */
-final class Futures {
+/** Combinators and the failure handler for the futures of generator processes. */
+public final class Futures {
     private Futures() {}
 
     static CompletableFuture<Void> awaitAll(List<? extends CompletableFuture<?>> futures) {
@@ -16,7 +17,7 @@ final class Futures {
     }
 
     /** Applies {@code action} to each item on {@code loop}, with at most {@code windowSize} of them pending. */
-    static <T> CompletableFuture<Void> forEachInWindow(
+    public static <T> CompletableFuture<Void> forEachInWindow(
             Executor loop, Iterator<T> items, int windowSize, Function<T, CompletableFuture<?>> action) {
         List<CompletableFuture<Void>> chains = new ArrayList<>();
         for (int i = 0; i < windowSize; i++) {
@@ -39,5 +40,12 @@ final class Futures {
         } else {
             chain.complete(null);
         }
+    }
+
+    /** Ends the process: after a defect of the generator, or a full disk, the history is incomplete. */
+    public static Void exitOnFailure(Throwable error) {
+        LoggerFactory.getLogger(Futures.class).error("the load generator failed", error);
+        Runtime.getRuntime().halt(1);
+        throw new AssertionError(error);
     }
 }

@@ -34,7 +34,7 @@ public final class GeneratorMain {
             serveCommands(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
             System.exit(0);
         } catch (IOException | RuntimeException e) {
-            LoopContext.exitOnFailure(e);
+            Futures.exitOnFailure(e);
         }
     }
 
@@ -63,8 +63,14 @@ public final class GeneratorMain {
                                     .sum()))
                     .thenAccept(reply ->
                             System.out.println(MAPPER.valueToTree(reply).toString()))
-                    .exceptionally(LoopContext::exitOnFailure);
+                    .exceptionally(Futures::exitOnFailure);
         }
+    }
+
+    /** Prefers epoll, whose sub-millisecond timers the schedule needs. */
+    public static EventLoopGroup createEventLoops(int loopCount) {
+        return new MultiThreadIoEventLoopGroup(
+                loopCount, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     private static List<GeneratorLoop> createLoops(LoadSettings settings, Path historyDirectory, int processIndex)
@@ -75,10 +81,7 @@ public final class GeneratorMain {
                         NamespacePlan::name,
                         namespace ->
                                 namespace.createKeySampler(settings.workload().keyZipfExponent())));
-        // Epoll has sub-millisecond timers, which the schedule needs.
-        EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-                settings.loopsPerProcess(),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        EventLoopGroup group = createEventLoops(settings.loopsPerProcess());
         List<GeneratorLoop> loops = new ArrayList<>();
         for (int index = processIndex; index < settings.countLoops(); index += settings.processCount()) {
             LoopContext context = new LoopContext(

@@ -3,7 +3,6 @@ package io.viewstamp.testkit.load;
 import io.viewstamp.cli.process.Signal;
 import io.viewstamp.testkit.load.GeneratorCommand.Reply;
 import io.viewstamp.testkit.process.ChildProcesses;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** One generator process of a {@link LoadRun}. A scenario may pause or kill it; its history stays valid. */
 public final class GeneratorProcess {
@@ -47,13 +45,10 @@ public final class GeneratorProcess {
                 "-Xms" + (youngMegabytes + INITIAL_OLD_MEGABYTES) + "m"));
         settings.jvmOptions().forEach(option -> jvmOptions.add(option.replace("{generator}", "generator-" + index)));
         List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(settings.cores()));
-        String classPath =
-                overridingJars.stream().map(jar -> jar + File.pathSeparator).collect(Collectors.joining())
-                        + System.getProperty("java.class.path");
         command.addAll(ChildProcesses.buildCommand(
                 "tool",
                 jvmOptions,
-                classPath,
+                ChildProcesses.buildClassPath(overridingJars),
                 GeneratorMain.class,
                 List.of(historyDirectory.toString(), String.valueOf(index))));
         process = ChildProcesses.start(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));

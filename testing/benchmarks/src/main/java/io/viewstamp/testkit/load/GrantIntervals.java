@@ -10,12 +10,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Reads the intervals that {@link Ownership} records, also while the generators run. */
-final class GrantIntervals {
+/** Reads the intervals that {@link GrantRecorder} records, also while the generators run. */
+public final class GrantIntervals {
     private GrantIntervals() {}
 
     /** Returns the intervals that end from {@code startNanos} on, by token. {@code otherConsumer} gets the other operations. */
-    static Map<String, NavigableMap<Long, Operation>> collectByElection(
+    public static Map<String, NavigableMap<Long, Operation>> collectByElection(
             CompactHistory history, String namespace, long startNanos, Consumer<Operation> otherConsumer) {
         Map<String, NavigableMap<Long, Operation>> intervalsByElection = new HashMap<>();
         Function<Operation, NavigableMap<Long, Operation>> getIntervals =

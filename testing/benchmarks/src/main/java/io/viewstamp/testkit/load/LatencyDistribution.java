@@ -8,11 +8,11 @@ public final class LatencyDistribution {
     private final Histogram micros = new Histogram(3);
     private long failedCount;
 
-    void recordLatency(long latencyNanos) {
+    public void recordLatency(long latencyNanos) {
         micros.recordValue(Math.max(0, Math.ceilDiv(latencyNanos, 1000)));
     }
 
-    void recordFailure() {
+    public void recordFailure() {
         failedCount++;
     }
 

@@ -2,7 +2,6 @@ package io.viewstamp.testkit.load;
 
 import io.viewstamp.testkit.checker.CheckResult;
 import io.viewstamp.testkit.checker.HistoryChecker;
-import io.viewstamp.testkit.cluster.TemporaryDirectory;
 import io.viewstamp.testkit.driver.DriverAdmin;
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.history.Operation;
@@ -10,8 +9,6 @@ import io.viewstamp.testkit.load.GeneratorCommand.Step;
 import io.viewstamp.testkit.workload.NamespacePlan;
 import io.viewstamp.testkit.workload.Workload;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +18,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,12 +42,11 @@ public final class LoadRun implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LoadRun.class);
     private static final int CONCURRENT_ADMIN_CALLS = 16;
     private static final int RAMP_STEP_COUNT = 8;
-    private static final long MIN_SHARED_MEMORY_BYTES = 16L << 30;
 
     private final LoadSettings settings;
     private final List<NamespacePlan> namespaces;
     private final DriverAdmin admin;
-    private final TemporaryDirectory historyDirectory;
+    private final HistoryDirectory historyDirectory;
     private final List<GeneratorProcess> generators = new ArrayList<>();
     private List<Path> earlierClientJars = List.of();
 
@@ -59,13 +54,7 @@ public final class LoadRun implements AutoCloseable {
         this.settings = settings;
         namespaces = settings.createPlan().getNamespaces();
         admin = settings.createDriver().openAdmin(settings.endpoints());
-        historyDirectory = new TemporaryDirectory(chooseHistoryParent());
-    }
-
-    /** Prefers memory, because a history on disk competes with the servers' syncs. */
-    private static Path chooseHistoryParent() {
-        Path sharedMemory = Path.of("/dev/shm");
-        return sharedMemory.toFile().getUsableSpace() >= MIN_SHARED_MEMORY_BYTES ? sharedMemory : Path.of("/var/tmp");
+        historyDirectory = new HistoryDirectory();
     }
 
     public List<NamespacePlan> getNamespaces() {
@@ -185,21 +174,16 @@ public final class LoadRun implements AutoCloseable {
     }
 
     public CompactHistory openHistory() {
-        try {
-            return CompactHistory.openDirectory(historyDirectory.getPath());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return historyDirectory.openHistory();
+    }
+
+    public HistoryDirectory getHistoryDirectory() {
+        return historyDirectory;
     }
 
     /** Copies the history to a new directory that {@code check-history} accepts. */
     public void saveHistory(Path directory) throws IOException {
-        Files.createDirectories(directory);
-        try (Stream<Path> files = Files.list(historyDirectory.getPath())) {
-            for (Path file : files.toList()) {
-                Files.copy(file, directory.resolve(file.getFileName()));
-            }
-        }
+        historyDirectory.saveCopy(directory);
     }
 
     /** Brings the counts of expired sessions and failed watches up to date. */

@@ -4,7 +4,6 @@ import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.workload.LoadPlan;
 import io.viewstamp.testkit.workload.Workload;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -137,10 +136,7 @@ public record LoadSettings(
     }
 
     Driver createDriver() {
-        Driver driver = Drivers.forSystem(system);
-        return credentialDirectory.isEmpty()
-                ? driver
-                : driver.withCredentials(new ClusterCredentials(Path.of(credentialDirectory)));
+        return Drivers.forSystem(system, credentialDirectory);
     }
 
     public LoadPlan createPlan() {

@@ -1,5 +1,6 @@
 package io.viewstamp.testkit.load;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import io.viewstamp.testkit.driver.Driver;
 import io.viewstamp.testkit.driver.DriverClient;
@@ -14,8 +15,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.LoggerFactory;
 
 /** The state that the workers of one event loop share. Used on that loop only. */
 final class LoopContext {
@@ -42,6 +43,7 @@ final class LoopContext {
     long failedWatchCount;
 
     private final Driver driver;
+    private final Function<ByteString, String> valueIdentifier;
     private long valueCount;
 
     LoopContext(
@@ -58,6 +60,7 @@ final class LoopContext {
         this.loopIndex = loopIndex;
         this.loop = loop;
         this.history = history;
+        valueIdentifier = plan.getValues()::identifyValue;
         random = new SplittableRandom(settings.seed() * 1_000_003 + loopIndex);
     }
 
@@ -72,11 +75,7 @@ final class LoopContext {
     }
 
     Result toResult(Reply response) {
-        if (response.value() != null) {
-            return Result.found(
-                    response.revision(), plan.getValues().identifyValue(response.value()), response.modRevision());
-        }
-        return response.changed() ? Result.written(response.revision()) : Result.atRevision(response.revision());
+        return response.toResult(valueIdentifier);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failure.
@@ -86,7 +85,7 @@ final class LoopContext {
                     try {
                         task.run();
                     } catch (RuntimeException e) {
-                        exitOnFailure(e);
+                        Futures.exitOnFailure(e);
                     }
                 },
                 delayNanos,
@@ -123,12 +122,5 @@ final class LoopContext {
                     }
                 },
                 RETRY_DELAY_NANOS);
-    }
-
-    /** Ends the process: after a defect of the generator, or a full disk, the history is incomplete. */
-    static Void exitOnFailure(Throwable error) {
-        LoggerFactory.getLogger(LoopContext.class).error("the load generator failed", error);
-        Runtime.getRuntime().halt(1);
-        throw new AssertionError(error);
     }
 }

@@ -1,10 +1,10 @@
 package io.viewstamp.testkit.load;
 
+import static io.viewstamp.testkit.load.GrantRecorder.LOST;
+import static io.viewstamp.testkit.load.GrantRecorder.OPEN;
+import static io.viewstamp.testkit.load.GrantRecorder.RESIGNED;
+
 import io.viewstamp.testkit.driver.DriverSession;
-import io.viewstamp.testkit.history.Call;
-import io.viewstamp.testkit.history.Operation;
-import io.viewstamp.testkit.history.Outcome;
-import io.viewstamp.testkit.history.Result;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,39 +14,34 @@ import java.util.concurrent.CompletableFuture;
  * remains, and the checker verifies that no successor started earlier.
  */
 final class Ownership {
-    /** Why an interval ended, stored as the error of its result. */
-    static final String RESIGNED = "RESIGNED";
-
-    static final String LOST = "LOST";
-
     private final LoopContext context;
     private final WorkerHandle handle;
     private final String election;
     private final DriverSession.Grant grant;
-    private final long startNanos = System.nanoTime();
+    private final GrantRecorder recorder;
 
     private boolean active;
     private long recordedEndNanos;
-    private long recordOffset;
 
     private Ownership(LoopContext context, WorkerHandle handle, String election, DriverSession.Grant grant) {
         this.context = context;
         this.handle = handle;
         this.election = election;
         this.grant = grant;
+        recorder = new GrantRecorder(context.history, handle.clientName, getNamespace(), election, grant.getToken());
     }
 
     /** Records {@code grant} and offers it for fenced writes until it ends, unless its deadline has already passed. */
     static Ownership startRecording(
             LoopContext context, WorkerHandle handle, String election, DriverSession.Grant grant) {
         Ownership ownership = new Ownership(context, handle, election, grant);
-        if (grant.getDeadlineNanos() > ownership.startNanos) {
+        if (grant.getDeadlineNanos() > ownership.recorder.getStartNanos()) {
             ownership.active = true;
-            ownership.recordOffset = context.history.append(ownership.createInterval(grant.getDeadlineNanos(), ""));
+            ownership.recordInterval(grant.getDeadlineNanos(), OPEN);
             if (!handle.isRetired()) {
                 context.leaders.add(ownership);
             }
-            grant.onLost(voluntary -> ownership.endInterval(context.closing ? "" : voluntary ? RESIGNED : LOST));
+            grant.onLost(voluntary -> ownership.endInterval(context.closing ? OPEN : voluntary ? RESIGNED : LOST));
         }
         return ownership;
     }
@@ -70,7 +65,7 @@ final class Ownership {
     /** Extends the recorded interval to the current deadline. */
     void updateInterval() {
         if (grant.getDeadlineNanos() != recordedEndNanos) {
-            recordOffset = context.history.replace(recordOffset, createInterval(grant.getDeadlineNanos(), ""));
+            recordInterval(grant.getDeadlineNanos(), OPEN);
         }
     }
 
@@ -83,21 +78,13 @@ final class Ownership {
         if (active) {
             active = false;
             long endNanos = Math.min(System.nanoTime(), grant.getDeadlineNanos());
-            context.history.replace(recordOffset, createInterval(endNanos, reason));
+            recordInterval(endNanos, reason);
             context.leaders.remove(this);
         }
     }
 
-    /** The scheduled time is the end, so that a query by time finds an interval that ends then and its successor. */
-    private Operation createInterval(long endNanos, String reason) {
+    private void recordInterval(long endNanos, String reason) {
         recordedEndNanos = endNanos;
-        return Operation.invoke(
-                        handle.clientName,
-                        getNamespace(),
-                        0,
-                        Call.lead(election, grant.getToken()),
-                        endNanos,
-                        startNanos)
-                .complete(Outcome.OK, Result.failure(reason), endNanos);
+        recorder.recordInterval(endNanos, reason, endNanos);
     }
 }

@@ -60,9 +60,9 @@ public final class WindowStatistics {
         intervalsByToken.forEach((token, interval) -> {
             String reason =
                     interval.completeNanos() < endNanos ? interval.result().error() : "";
-            if (reason.equals(Ownership.LOST)) {
+            if (reason.equals(GrantRecorder.LOST)) {
                 lostGrantCount++;
-            } else if (reason.equals(Ownership.RESIGNED)) {
+            } else if (reason.equals(GrantRecorder.RESIGNED)) {
                 Map.Entry<Long, Operation> successor = intervalsByToken.higherEntry(token);
                 if (successor == null) {
                     handoffs.recordFailure();

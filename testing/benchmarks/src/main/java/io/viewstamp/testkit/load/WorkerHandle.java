@@ -268,7 +268,7 @@ final class WorkerHandle {
                     }
                     return (Void) null;
                 })
-                .exceptionally(LoopContext::exitOnFailure);
+                .exceptionally(Futures::exitOnFailure);
     }
 
     private boolean shouldRetry(Operation attempt) {

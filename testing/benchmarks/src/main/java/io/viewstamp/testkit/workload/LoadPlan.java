@@ -163,7 +163,8 @@ public final class LoadPlan {
         return (int) Math.max(1, valueBytes / values.getMeanBytes());
     }
 
-    static double[] computeZipfWeights(int count, int rankStride, int rankOffset, double exponent) {
+    /** Element i has the rank {@code i * rankStride + rankOffset + 1}. */
+    public static double[] computeZipfWeights(int count, int rankStride, int rankOffset, double exponent) {
         double[] weights = new double[count];
         Arrays.setAll(weights, i -> Math.pow((double) i * rankStride + rankOffset + 1, -exponent));
         return weights;

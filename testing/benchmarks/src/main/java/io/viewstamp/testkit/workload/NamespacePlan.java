@@ -34,6 +34,11 @@ public record NamespacePlan(
     /** A candidacy; the {@code initialLeader} campaigns before the others. */
     public record Candidacy(String election, boolean initialLeader) {}
 
+    /** Returns the election of a shard in {@link #SHARD_SET}. */
+    public static String formatShardElection(int shard) {
+        return SHARD_SET + "/" + shard;
+    }
+
     public String formatKey(int keyIndex) {
         return "g" + (keyIndex % groupCount) + "/k" + keyIndex;
     }

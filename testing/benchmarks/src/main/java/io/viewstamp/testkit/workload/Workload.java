@@ -115,7 +115,8 @@ public record Workload(
         return withField("extra_namespaces", List.of(namespaces));
     }
 
-    private static void checkRange(String field, double value, double min, double max) {
+    /** Throws {@link IllegalArgumentException}, which names {@code field}, unless {@code value} is in the range. */
+    public static void checkRange(String field, double value, double min, double max) {
         if (!(value >= min && value <= max)) {
             throw new IllegalArgumentException(
                     "%s=%s must be between %s and %s".formatted(field, format(value), format(min), format(max)));

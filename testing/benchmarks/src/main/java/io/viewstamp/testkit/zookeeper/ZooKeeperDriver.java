@@ -8,6 +8,7 @@ import io.viewstamp.testkit.driver.DriverClient;
 import io.viewstamp.testkit.driver.DriverNamespace;
 import io.viewstamp.testkit.driver.PeerCluster;
 import io.viewstamp.testkit.history.Outcome;
+import io.viewstamp.testkit.history.Result;
 import io.viewstamp.testkit.process.ChildProcesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -136,7 +137,10 @@ public final class ZooKeeperDriver implements Driver {
         @Override
         public Failure classifyError(Throwable error) {
             Throwable cause = error.getCause() instanceof KeeperException keeperError ? keeperError : error;
-            return new Failure(Outcome.UNKNOWN, cause.getClass().getSimpleName());
+            // Only the check of a fenced write names a version.
+            return cause instanceof KeeperException.BadVersionException
+                    ? new Failure(Outcome.FAIL, Result.FENCED)
+                    : new Failure(Outcome.UNKNOWN, cause.getClass().getSimpleName());
         }
 
         @Override

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -25,7 +26,7 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.proto.ReplyHeader;
 
 /** Reads and puts on the children of one znode. Revisions are zxids. */
-final class ZooKeeperNamespace implements DriverNamespace {
+public final class ZooKeeperNamespace implements DriverNamespace {
     private static final int SCAN_PAGE_KEYS = 1000;
 
     private final ZooKeeperConnection connection;
@@ -34,6 +35,8 @@ final class ZooKeeperNamespace implements DriverNamespace {
 
     /** Listed once by the first scan; the workloads create no key after the preload. */
     private final NavigableSet<String> keys = new TreeSet<>();
+
+    private final Map<Long, Integer> fenceVersionsByToken = new ConcurrentHashMap<>();
 
     ZooKeeperNamespace(ZooKeeperConnection connection, EventLoop loop, String name) {
         this.connection = connection;
@@ -94,6 +97,11 @@ final class ZooKeeperNamespace implements DriverNamespace {
         values.forEach((key, value) -> operations.add(
                 Op.create(getPath(key), value.toByteArray(), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT)));
         operations.add(Op.setData(parentPath, new byte[0], -1));
+        return commit(operations);
+    }
+
+    /** The last of {@code operations} must be a {@code setData}. */
+    private CompletableFuture<Reply> commit(List<Op> operations) {
         CompletableFuture<Reply> future = new CompletableFuture<>();
         connection.multi(
                 operations,
@@ -136,7 +144,30 @@ final class ZooKeeperNamespace implements DriverNamespace {
 
     @Override
     public CompletableFuture<Reply> putFenced(String key, ByteString value, String election, long token) {
-        throw createUnsupportedError("fenced writes");
+        Integer fenceVersion = fenceVersionsByToken.get(token);
+        if (fenceVersion == null) {
+            throw createUnsupportedError("fenced writes");
+        }
+        return commit(
+                List.of(Op.check(getPath(election), fenceVersion), Op.setData(getPath(key), value.toByteArray(), -1)));
+    }
+
+    /**
+     * Increments the version of the existing key {@code election}, which invalidates its earlier tokens, and returns
+     * the token for {@link #putFenced}: the zxid of that write.
+     */
+    public CompletableFuture<Long> takeFence(String election) {
+        CompletableFuture<Long> token = new CompletableFuture<>();
+        connection.setData(
+                getPath(election),
+                new byte[0],
+                -1,
+                (code, _, _, stat) -> completeOnLoop(token, code, () -> {
+                    fenceVersionsByToken.put(stat.getMzxid(), stat.getVersion());
+                    return stat.getMzxid();
+                }),
+                null);
+        return token;
     }
 
     @Override

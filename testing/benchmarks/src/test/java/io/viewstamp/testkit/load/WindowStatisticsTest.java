@@ -48,9 +48,9 @@ class WindowStatisticsTest {
     @Test
     void measuresAHandoffThatEndsAfterTheWindow() throws IOException {
         try (CompactHistoryWriter writer = new CompactHistoryWriter(directory, "w")) {
-            writer.append(createOperation("ns", Call.lead("e", 2), 195, 10, 195, Outcome.OK, Ownership.RESIGNED));
-            writer.append(createOperation("ns", Call.lead("e", 3), 900, 207, 900, Outcome.OK, Ownership.LOST));
-            writer.append(createOperation("ns", Call.lead("f", 4), 150, 10, 150, Outcome.OK, Ownership.LOST));
+            writer.append(createOperation("ns", Call.lead("e", 2), 195, 10, 195, Outcome.OK, GrantRecorder.RESIGNED));
+            writer.append(createOperation("ns", Call.lead("e", 3), 900, 207, 900, Outcome.OK, GrantRecorder.LOST));
+            writer.append(createOperation("ns", Call.lead("f", 4), 150, 10, 150, Outcome.OK, GrantRecorder.LOST));
         }
         WindowStatistics window = measureWindow();
         assertThat(window.getHandoffs().getPercentileMillis(100)).isCloseTo(12, within(0.02));

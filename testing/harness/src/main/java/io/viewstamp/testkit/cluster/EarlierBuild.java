@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * @param clientJars its Java client, without third-party libraries
  */
 public record EarlierBuild(Path launcher, List<Path> clientJars) {
-    private static final Pattern CLIENT_JAR =
-            Pattern.compile("(lib|\\.build/[0-9a-f]+)/cli/\\d+-viewstamp-(client|protocol|security)-\\d.*\\.jar");
+    private static final Pattern CLIENT_JAR = Pattern.compile(
+            "(lib|\\.build/[0-9a-f]+)/cli/\\d+-viewstamp-(client|protocol|security|timing)-\\d.*\\.jar");
 
     private static final int MAX_JAR_DEPTH = 4;
 
@@ -39,7 +39,8 @@ public record EarlierBuild(Path launcher, List<Path> clientJars) {
         }
     }
 
-    List<String> buildCommand(List<String> jvmOptions, List<String> arguments) {
+    /** Returns the command that runs this build's {@code viewstamp} with {@code arguments}. */
+    public List<String> buildCommand(List<String> jvmOptions, List<String> arguments) {
         List<String> command = new ArrayList<>(List.of(
                 "env",
                 "JAVA_HOME=" + System.getProperty("java.home"),

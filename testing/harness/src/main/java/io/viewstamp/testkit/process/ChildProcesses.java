@@ -1,6 +1,7 @@
 package io.viewstamp.testkit.process;
 
 import io.viewstamp.cli.Main;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -68,6 +69,12 @@ public final class ChildProcesses {
     public static List<String> buildJavaCommand(
             String profile, List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
         return buildCommand(profile, jvmOptions, System.getProperty("java.class.path"), mainClass, arguments);
+    }
+
+    /** Returns the class path of this JVM, preceded by {@code overridingJars}. */
+    public static String buildClassPath(List<Path> overridingJars) {
+        return overridingJars.stream().map(jar -> jar + File.pathSeparator).collect(Collectors.joining())
+                + System.getProperty("java.class.path");
     }
 
     /** Like {@link #buildJavaCommand}, with another class path. */

@@ -1,0 +1,57 @@
+package io.viewstamp.testkit.router;
+
+import io.viewstamp.testkit.load.JsonArguments;
+import io.viewstamp.testkit.load.ReportingProcess;
+import io.viewstamp.testkit.process.ChildProcesses;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The router processes of a run. Their tables are large, so they share no heap with the workers. */
+public final class RouterPool implements AutoCloseable {
+    static final int LOOPS_PER_PROCESS = 2;
+
+    private static final int MIN_ROUTERS_PER_PROCESS = 25;
+    private static final int MAX_PROCESS_COUNT = 4;
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+    private final List<ReportingProcess> processes = new ArrayList<>();
+
+    /**
+     * Starts the processes, and waits until every router has a table.
+     *
+     * @param cores the cores to pin them to; empty for no pinning
+     * @param overridingJars precede the class path of this JVM
+     */
+    public void startRouters(
+            RouterSettings settings,
+            Class<?> mainClass,
+            List<Integer> cores,
+            List<Path> overridingJars,
+            Path logDirectory) {
+        int processCount = Math.min(MAX_PROCESS_COUNT, Math.ceilDiv(settings.routerCount(), MIN_ROUTERS_PER_PROCESS));
+        // The tables survive young collections, which would stop all routers of a process for as long as they copy.
+        List<String> jvmOptions = List.of("-XX:+UseZGC", "-XX:MaxRAMPercentage=" + 40 / MAX_PROCESS_COUNT);
+        for (int index = 0; index < processCount; index++) {
+            List<String> command = new ArrayList<>(ChildProcesses.buildPinningPrefix(cores));
+            command.addAll(ChildProcesses.buildCommand(
+                    "tool",
+                    jvmOptions,
+                    ChildProcesses.buildClassPath(overridingJars),
+                    mainClass,
+                    List.of(JsonArguments.formatArgument(settings.forProcess(index, processCount)))));
+            processes.add(new ReportingProcess(command, logDirectory.resolve("routers-" + index + ".log")));
+        }
+        processes.forEach(process -> process.waitUntilReady(START_TIMEOUT));
+    }
+
+    public Duration getCpuTime() {
+        return processes.stream().map(ReportingProcess::getCpuTime).reduce(Duration.ZERO, Duration::plus);
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(ReportingProcess::kill);
+    }
+}

@@ -1,0 +1,16 @@
+package io.viewstamp.testkit.worker;
+
+import java.util.List;
+
+/**
+ * The argument of a worker process.
+ *
+ * @param version grows with each deploy
+ */
+public record WorkerSettings(
+        OwnershipWorkload workload,
+        List<String> endpoints,
+        String historyDirectory,
+        String name,
+        String zone,
+        int version) {}
