@@ -28,7 +28,7 @@ class BenchTest {
     private static final long MILLISECOND_NANOS = 1_000_000;
     private static final Instant START_TIME = Instant.ofEpochSecond(1_900_000_000);
 
-    private final StringWriter errors = new StringWriter();
+    private final BenchRunner bench = new BenchRunner();
 
     @TempDir
     Path directory;
@@ -40,7 +40,7 @@ class BenchTest {
                  "session_count": 40, "shard_set_fraction": 0.5, "warm_up_seconds": 2, "duration_seconds": 1,
                  "deploy_seconds": 6}
                 """);
-        JsonNode result = runBench(
+        JsonNode result = bench.runBench(
                 0, workload + " --faults deploy --outage 5s --recovery 1s --stages --output-directory " + directory);
 
         assertThat(result.at("/deploy/view_change_count").asLong()).isPositive();
@@ -74,12 +74,12 @@ class BenchTest {
                 """);
         String atFault = logs + " --from 1900000006.1";
 
-        assertThat(runBench(0, atFault).get("read_count").asInt()).isEqualTo(1000);
+        assertThat(bench.runBench(0, atFault).get("read_count").asInt()).isEqualTo(1000);
         assertP99(atFault + " --status " + status + " --primary-on n1", 300);
         assertP99(atFault + " --status " + status + " --backup-on n1", 40);
         assertP99(atFault + " --namespaces b", 40);
         assertP99(logs + " --from " + START_TIME, 1);
-        assertThat(runBench(0, logs + " --duration 20s --from " + START_TIME)
+        assertThat(bench.runBench(0, logs + " --duration 20s --from " + START_TIME)
                         .get("worst_5s_p99_ms")
                         .asDouble())
                 .isCloseTo(300, within(3.0));
@@ -87,16 +87,16 @@ class BenchTest {
 
     @Test
     void invalidOptionsAreNamed() throws IOException {
-        runBench(2, "forlane --faults flood");
-        runBench(2, "capacity --faults kill");
-        runBench(2, "forlane-third --endpoints 127.0.0.1:1");
-        runBench(2, "latency --from 0 " + Files.writeString(directory.resolve("text"), "text\n"));
-        assertThat(errors.toString())
+        bench.runBench(2, "forlane --faults flood");
+        bench.runBench(2, "capacity --faults kill");
+        bench.runBench(2, "forlane-third --endpoints 127.0.0.1:1");
+        bench.runBench(2, "latency --from 0 " + Files.writeString(directory.resolve("text"), "text\n"));
+        assertThat(bench.getErrors())
                 .contains("--faults=flood", "need --rate", "needs --credentials", "not a latency log");
     }
 
     private void assertP99(String arguments, double expectedMillis) throws IOException {
-        assertThat(runBench(0, arguments).get("p99_ms").asDouble())
+        assertThat(bench.runBench(0, arguments).get("p99_ms").asDouble())
                 .isCloseTo(expectedMillis, within(expectedMillis / 100));
     }
 
@@ -117,15 +117,5 @@ class BenchTest {
                 CompactHistory.openDirectory(historyDirectory),
                 new LatencyLog.Period(0, 20_000 * MILLISECOND_NANOS, START_TIME, LatencyTimeline.STEP));
         return file;
-    }
-
-    private JsonNode runBench(int expectedExitCode, String arguments) throws IOException {
-        StringWriter output = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(errors))
-                .execute(("bench " + arguments + " --json").split(" ", -1));
-        assertThat(exitCode).as("%s", errors).isEqualTo(expectedExitCode);
-        return new ObjectMapper().readTree(output.toString());
     }
 }

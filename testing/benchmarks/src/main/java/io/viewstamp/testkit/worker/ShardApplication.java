@@ -9,8 +9,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
  * The work of one process on its shards. It serves a shard once it has the grant, has warmed up, and has then read
  * the previous owner's checkpoint. While it serves, it writes fenced checkpoints in proportion to the shard's load.
  */
-public final class ShardApplication {
+public final class ShardApplication implements AutoCloseable {
     /** The reported number of shards that this process serves. */
     public static final String SERVED_COUNT = "served";
 
@@ -34,7 +34,8 @@ public final class ShardApplication {
     private final CheckpointStore store;
     private final double[] loads;
     private final SplittableRandom random;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private final ScheduledThreadPoolExecutor timer =
+            new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
     private final Map<Integer, CompletableFuture<Void>> warmUps = new HashMap<>();
     private final Map<Integer, Grant> grants = new HashMap<>();
     private long grantCount;
@@ -115,6 +116,13 @@ public final class ShardApplication {
         return handoff && grant.serving
                 ? store.writeCheckpoint(shard, grant.token)
                 : CompletableFuture.completedFuture(null);
+    }
+
+    /** Waits for the running task, and drops the delayed ones. */
+    @Override
+    public void close() {
+        timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        timer.close();
     }
 
     private synchronized boolean isCurrent(Grant grant) {
