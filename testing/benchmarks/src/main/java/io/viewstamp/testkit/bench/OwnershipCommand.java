@@ -132,7 +132,7 @@ final class OwnershipCommand implements Callable<Integer> {
                 jvmOptions,
                 logDirectory,
                 hasPartition(),
-                /* shortTimeouts= */ true,
+                /* shortTimeouts= */ !options.small,
                 earlierBuild))) {
             WorkerLauncher launcher = new WorkerLauncher(
                     helix ? WorkerKind.HELIX : shardsJoin ? WorkerKind.JOIN : WorkerKind.JAVA,

@@ -9,17 +9,18 @@ import java.util.function.LongSupplier;
 
 /**
  * Supplies deadlines to a worker whose system tells it none. Such a worker learns of a loss only after a pause has
- * ended, so its recorded grant ends where a pause longer than the TTL began. Thread-safe.
+ * ended, so its recorded grant ends where a pause began that could outlast its session. Thread-safe.
  */
 public final class PauseDetector {
     private static final long TICK_MILLIS = 100;
 
-    private final long ttlNanos;
+    private final long minPauseNanos;
     private final List<Long> pauseStartNanos = new ArrayList<>();
     private long lastRunningNanos = System.nanoTime();
 
     public PauseDetector(Duration ttl) {
-        ttlNanos = ttl.toNanos();
+        // The last renewal may precede a pause by a third of the TTL.
+        minPauseNanos = ttl.toNanos() / 2;
         var _ = Executors.newSingleThreadScheduledExecutor()
                 .scheduleWithFixedDelay(this::countPauses, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -36,7 +37,7 @@ public final class PauseDetector {
 
     private synchronized int countPauses() {
         long nowNanos = System.nanoTime();
-        if (nowNanos - lastRunningNanos > ttlNanos) {
+        if (nowNanos - lastRunningNanos > minPauseNanos) {
             pauseStartNanos.add(lastRunningNanos);
         }
         lastRunningNanos = nowNanos;
