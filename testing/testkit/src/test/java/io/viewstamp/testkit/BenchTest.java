@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.viewstamp.testkit.history.Call;
 import io.viewstamp.testkit.history.CompactHistory;
 import io.viewstamp.testkit.history.CompactHistoryWriter;
@@ -14,8 +13,6 @@ import io.viewstamp.testkit.history.Result;
 import io.viewstamp.testkit.load.LatencyLog;
 import io.viewstamp.testkit.load.LatencyTimeline;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -28,8 +28,12 @@ class OwnershipBenchTest {
             JsonNode figures = result.get(phase);
             assertThat(figures.get("grant_count").asInt()).as(phase).isPositive();
             for (String field : List.of("unserved_max_ms", "router_delay_p50_ms", "max_load_ratio")) {
-                assertThat(figures.get(field).isNumber()).as("%s %s", phase, field).isTrue();
-                assertThat(figures.get(field).asDouble()).as("%s %s", phase, field).isFinite();
+                assertThat(figures.get(field).isNumber())
+                        .as("%s %s", phase, field)
+                        .isTrue();
+                assertThat(figures.get(field).asDouble())
+                        .as("%s %s", phase, field)
+                        .isFinite();
             }
             if (phase.startsWith("deploy")) {
                 assertThat(figures.get("moves_per_shard").asDouble()).isGreaterThanOrEqualTo(1);

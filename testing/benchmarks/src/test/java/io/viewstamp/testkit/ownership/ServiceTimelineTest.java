@@ -124,9 +124,9 @@ class ServiceTimelineTest {
     private void recordGrant(
             String worker, int shard, long startMillis, long endMillis, String reason, long recordedMillis) {
         Call call = Call.lead("shards/" + shard, ++lastToken);
-        writer.append(
-                Operation.invoke(worker, OwnershipWorkload.NAMESPACE, 0, call, toNanos(recordedMillis), toNanos(startMillis))
-                        .complete(Outcome.OK, Result.failure(reason), toNanos(endMillis)));
+        writer.append(Operation.invoke(
+                        worker, OwnershipWorkload.NAMESPACE, 0, call, toNanos(recordedMillis), toNanos(startMillis))
+                .complete(Outcome.OK, Result.failure(reason), toNanos(endMillis)));
     }
 
     private void recordRead(String worker, int shard, long millis) {

@@ -112,7 +112,8 @@ class ShardApplicationTest {
     }
 
     private ShardApplication startWorker(String name) {
-        workers.add(new ShardApplication(new WorkerSettings(WORKLOAD, List.of(), directory.toString(), name, "z1", 1), service));
+        workers.add(new ShardApplication(
+                new WorkerSettings(WORKLOAD, List.of(), directory.toString(), name, "z1", 1), service));
         return workers.getLast();
     }
 
