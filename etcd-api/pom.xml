@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>viewstamp-etcd-api</artifactId>
-  <description>The etcd v3 gRPC API</description>
+  <description>The etcd v3 API: gRPC and the JSON gateway</description>
 
   <dependencies>
     <dependency>
@@ -39,6 +39,14 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
     </dependency>
   </dependencies>
 

@@ -121,6 +121,12 @@ public final class EtcdMethods {
                     "etcdserverpb.Auth/Authenticate",
                     Etcd.AuthenticateRequest.getDefaultInstance(),
                     Etcd.AuthenticateResponse.getDefaultInstance());
+    public static final MethodDescriptor<Etcd.HealthCheckRequest, Etcd.HealthCheckResponse> HEALTH_CHECK =
+            describeMethod(
+                    MethodType.UNARY,
+                    "grpc.health.v1.Health/Check",
+                    Etcd.HealthCheckRequest.getDefaultInstance(),
+                    Etcd.HealthCheckResponse.getDefaultInstance());
 
     private EtcdMethods() {}
 

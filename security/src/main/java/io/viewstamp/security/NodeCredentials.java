@@ -56,6 +56,9 @@ record NodeCredentials(
                                 ApplicationProtocolConfig.Protocol.ALPN,
                                 ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
                                 ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                                // gRPC offers only HTTP/2. A client that offers both, such as curl, needs the JSON
+                                // gateway.
+                                ApplicationProtocolNames.HTTP_1_1,
                                 ApplicationProtocolNames.HTTP_2))
                         .build());
     }

@@ -103,7 +103,7 @@ public final class NodeSecurity implements AutoCloseable {
         return secureChannel(channel, NodeCredentials::inboundContext);
     }
 
-    /** As {@link #secureInbound}, and selects HTTP/2 in the handshake. */
+    /** As {@link #secureInbound}, and selects HTTP/2 in the handshake if the client offers no HTTP/1.1. */
     public Authenticator secureInboundHttp2(Channel channel) {
         return secureChannel(channel, NodeCredentials::inboundHttp2Context);
     }

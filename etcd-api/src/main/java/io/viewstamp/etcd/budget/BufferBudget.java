@@ -54,6 +54,10 @@ public final class BufferBudget {
         return lastRetry.getAndSet(retry);
     }
 
+    public long getLimitBytes() {
+        return budget.getLimit();
+    }
+
     public long getGuaranteedShareBytes() {
         return budget.getLimit() / GUARANTEED_SHARE_DIVISOR;
     }

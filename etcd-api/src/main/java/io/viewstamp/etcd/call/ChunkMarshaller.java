@@ -37,13 +37,16 @@ public final class ChunkMarshaller<R extends Message> implements MethodDescripto
                 .build();
     }
 
+    public static List<ByteString> getChunks(Message response) {
+        return response.getUnknownFields().getField(CHUNKS_FIELD_NUMBER).getLengthDelimitedList();
+    }
+
     @Override
     public InputStream stream(R response) {
-        if (!response.getUnknownFields().hasField(CHUNKS_FIELD_NUMBER)) {
+        List<ByteString> chunks = getChunks(response);
+        if (chunks.isEmpty()) {
             return delegate.stream(response);
         }
-        List<ByteString> chunks =
-                response.getUnknownFields().getField(CHUNKS_FIELD_NUMBER).getLengthDelimitedList();
         return response.toBuilder()
                 .setUnknownFields(UnknownFieldSet.getDefaultInstance())
                 .build()

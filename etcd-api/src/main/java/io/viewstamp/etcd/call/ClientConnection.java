@@ -86,7 +86,12 @@ public final class ClientConnection extends ChannelDuplexHandler {
             return CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException());
         }
         if (pings == null) {
-            pings = new ClientPings(channel, channel.pipeline().get(Http2ConnectionHandler.class));
+            Http2ConnectionHandler http2 = channel.pipeline().get(Http2ConnectionHandler.class);
+            if (http2 == null) {
+                // HTTP/1 has no PING, so the JSON gateway knows only that the connection is open.
+                return CompletableFuture.completedFuture(true);
+            }
+            pings = new ClientPings(channel, http2);
         }
         return pings.startRoundTrip();
     }

@@ -29,6 +29,17 @@ public final class EncodedRequest {
         this.error = error;
     }
 
+    /** Returns a request that fails its call with {@code error}. */
+    public static EncodedRequest createInvalid(Status error) {
+        return new EncodedRequest(new byte[0], error);
+    }
+
+    /** Returns the empty request of one of {@code EtcdMethods}. */
+    public static Message getPrototype(MethodDescriptor<?, ?> method) {
+        var marshaller = (MethodDescriptor.PrototypeMarshaller<?>) method.getRequestMarshaller();
+        return (Message) Objects.requireNonNull(marshaller.getMessagePrototype());
+    }
+
     /** Returns a copy of {@code method} that passes on requests of up to {@code maxBytes} without parsing them. */
     public static <R> MethodDescriptor<EncodedRequest, R> deferParsing(MethodDescriptor<?, R> method, int maxBytes) {
         MethodDescriptor.Marshaller<EncodedRequest> marshaller = new MethodDescriptor.Marshaller<>() {
@@ -50,9 +61,9 @@ public final class EncodedRequest {
             byte[] bytes = stream.readNBytes(stream instanceof KnownLength ? stream.available() : maxBytes + 1);
             return new EncodedRequest(bytes, bytes.length > maxBytes ? EtcdErrors.REQUEST_TOO_LARGE : null);
         } catch (IOException e) {
-            return new EncodedRequest(new byte[0], describeMalformation(e));
+            return createInvalid(describeMalformation(e));
         } catch (StatusRuntimeException e) {
-            return new EncodedRequest(new byte[0], e.getStatus());
+            return createInvalid(e.getStatus());
         }
     }
 
@@ -62,7 +73,7 @@ public final class EncodedRequest {
             throw error.asRuntimeException();
         }
         var marshaller = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
-        Message prototype = (Message) Objects.requireNonNull(marshaller.getMessagePrototype());
+        Message prototype = getPrototype(method);
         try {
             MessageShape shape = MessageShape.measureMessage(prototype.getDescriptorForType(), bytes, 0, bytes.length);
             if (shape.exceedsLimits()) {

@@ -10,6 +10,8 @@ import io.viewstamp.etcd.keyspace.Keyspace;
 import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.ResourceBudget;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +28,16 @@ public final class EtcdErrors {
     public static final Status INVALID_SORT_OPTION = describeError(Status.INVALID_ARGUMENT, "invalid sort option");
     public static final Status TOO_MANY_OPERATIONS =
             describeError(Status.INVALID_ARGUMENT, "too many operations in txn request");
-    static final Status REQUEST_TOO_LARGE = describeError(Status.INVALID_ARGUMENT, "request is too large");
+    public static final Status REQUEST_TOO_LARGE = describeError(Status.INVALID_ARGUMENT, "request is too large");
     static final Status LEASE_NOT_FOUND = describeError(Status.NOT_FOUND, "requested lease not found");
     public static final Status LEASE_TTL_TOO_LARGE = describeError(Status.OUT_OF_RANGE, "too large lease TTL");
     public static final Status AUTHENTICATION_DISABLED =
             describeError(Status.FAILED_PRECONDITION, "authentication is not enabled");
     public static final Status PERMISSION_DENIED = describeError(Status.PERMISSION_DENIED, "permission denied");
+    public static final Status AUTHENTICATION_FAILED =
+            describeError(Status.INVALID_ARGUMENT, "authentication failed, invalid user ID or password");
+    public static final Status USER_EMPTY = describeError(Status.INVALID_ARGUMENT, "user name is empty");
+    public static final Status INVALID_TOKEN = describeError(Status.UNAUTHENTICATED, "invalid auth token");
     static final Status NO_LEADER = describeError(Status.UNAVAILABLE, "no leader");
     static final Status SERVER_STOPPED = describeError(Status.UNAVAILABLE, "server stopped");
 
@@ -52,10 +58,18 @@ public final class EtcdErrors {
 
     private EtcdErrors() {}
 
+    /** Returns one of etcd's fixed errors with {@code cause} in its trailer. */
+    public static StatusRuntimeException addCause(Status error, String cause) {
+        Metadata trailers = new Metadata();
+        trailers.put(CAUSE_TRAILER, cause.getBytes(StandardCharsets.UTF_8));
+        return error.asRuntimeException(trailers);
+    }
+
     public static void closeCall(ServerCall<?, ?> call, Throwable error) {
         Metadata trailers = new Metadata();
         switch (error) {
-            case StatusRuntimeException failure -> call.close(failure.getStatus(), trailers);
+            case StatusRuntimeException failure ->
+                call.close(failure.getStatus(), Objects.requireNonNullElse(failure.getTrailers(), trailers));
             case ViewstampException failure -> {
                 trailers.put(
                         CAUSE_TRAILER, failure.getFailure().getMessageBytes().toByteArray());

@@ -17,9 +17,21 @@ import java.util.concurrent.CompletableFuture;
 /** The supported parts of etcd's Cluster and Maintenance services. */
 public final class ClusterCalls {
     /** The release whose behavior this API follows. Kubernetes requests watch progress only from 3.5.13 on. */
-    private static final String ETCD_VERSION = "3.5.21";
+    public static final String ETCD_VERSION = "3.5.21";
+
+    public static final String ETCD_CLUSTER_VERSION = "3.5.0";
 
     private ClusterCalls() {}
+
+    /** As in etcd, reports only that this node runs, so that a probe restarts no node for the failure of others. */
+    public static Etcd.HealthCheckResponse checkHealth(Etcd.HealthCheckRequest request) {
+        if (!request.getService().isEmpty()) {
+            throw Status.NOT_FOUND.withDescription("unknown service").asRuntimeException();
+        }
+        return Etcd.HealthCheckResponse.newBuilder()
+                .setStatus(Etcd.HealthCheckResponse.ServingStatus.SERVING)
+                .build();
+    }
 
     public static CompletableFuture<Etcd.StatusResponse> getStatus(Keyspace keyspace) {
         return keyspace.fetchInfo().thenCombine(keyspace.fetchStatus(), (info, status) -> {

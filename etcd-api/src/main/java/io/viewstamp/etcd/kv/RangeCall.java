@@ -21,8 +21,8 @@ import java.util.function.LongConsumer;
  * encoded: as objects, small keys would take five times the memory, and the collector would copy each.
  */
 public final class RangeCall {
-    /** Bounds the memory of the response, which is a single message. */
-    private static final long MAX_RANGE_BYTES = 64L * 1024 * 1024;
+    /** Leaves a margin to the 2 GiB of a protobuf message. */
+    private static final long MAX_MESSAGE_BYTES = 1L << 30;
 
     /** The objects of such a page rarely outlive a collection. */
     static final int PAGE_KEY_COUNT = 4096;
@@ -32,6 +32,7 @@ public final class RangeCall {
 
     private final Keyspace keyspace;
     private final RangeRequest request;
+    private final long maxPageBytes;
     private final LongConsumer reserveBytes;
     private final Etcd.RangeResponse.Builder response = Etcd.RangeResponse.newBuilder();
     private final List<ByteString> encodedPages = new ArrayList<>(0);
@@ -39,13 +40,17 @@ public final class RangeCall {
     private long receivedKeyCount;
     private long receivedBytes;
 
-    /** {@code reserveBytes} receives the growing heap size of the response, and throws to end the read. */
-    public RangeCall(Keyspace keyspace, Etcd.RangeRequest etcdRequest, LongConsumer reserveBytes) {
+    /**
+     * @param budgetBytes the node's buffer budget, half of which a response with a limit may take
+     * @param reserveBytes receives the growing heap size of the response, and throws to end the read
+     */
+    public RangeCall(Keyspace keyspace, Etcd.RangeRequest etcdRequest, long budgetBytes, LongConsumer reserveBytes) {
         RangeRequest.Builder range = NativeRequests.toRange(etcdRequest);
         // Only in key order does the last key of a page determine the next page.
         this.request = range.setRequireComplete(range.getSortTarget() != RangeRequest.SortTarget.KEY)
                 .build();
         this.keyspace = keyspace;
+        this.maxPageBytes = Math.min(budgetBytes / 2, MAX_MESSAGE_BYTES);
         this.reserveBytes = reserveBytes;
     }
 
@@ -88,14 +93,16 @@ public final class RangeCall {
 
     private CompletableFuture<Etcd.RangeResponse> readPagesAfter(RangeResponse page) {
         if (!page.getMore() || receivedKeyCount == request.getLimit()) {
-            return CompletableFuture.completedFuture(response.setMore(page.getMore())
-                    .setUnknownFields(ChunkMarshaller.wrapChunks(encodedPages))
-                    .build());
+            return finishResponse(page);
         }
         receivedBytes += page.getSerializedSize();
-        if (receivedBytes > MAX_RANGE_BYTES) {
+        // A client that sets a limit reads in pages and follows the flag "more". Any other would ignore the flag.
+        if (request.getLimit() > 0 && receivedBytes + page.getSerializedSize() > maxPageBytes) {
+            return finishResponse(page);
+        }
+        if (receivedBytes > MAX_MESSAGE_BYTES) {
             throw Status.RESOURCE_EXHAUSTED
-                    .withDescription("the range exceeds " + MAX_RANGE_BYTES + " bytes; read it in pages with a limit")
+                    .withDescription("the range exceeds " + MAX_MESSAGE_BYTES + " bytes; read it in pages with a limit")
                     .asRuntimeException();
         }
         reserveBytes.accept(receivedBytes + response.getKvsCount() * KEY_OVERHEAD_BYTES);
@@ -105,6 +112,12 @@ public final class RangeCall {
             encodedPages.add(chunk.build().toByteString());
             return readPagesAfter(nextPage);
         });
+    }
+
+    private CompletableFuture<Etcd.RangeResponse> finishResponse(RangeResponse lastPage) {
+        return CompletableFuture.completedFuture(response.setMore(lastPage.getMore())
+                .setUnknownFields(ChunkMarshaller.wrapChunks(encodedPages))
+                .build());
     }
 
     private RangeRequest.Builder createNextRequest(RangeResponse page) {

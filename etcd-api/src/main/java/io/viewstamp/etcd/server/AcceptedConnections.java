@@ -8,10 +8,12 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.viewstamp.etcd.EtcdOptions;
 import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.LoopConnections;
+import io.viewstamp.etcd.gateway.GatewayHandler;
 import io.viewstamp.protocol.ConnectionBudget;
 import io.viewstamp.security.NodeSecurity;
 import java.net.SocketAddress;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the connections of all listeners, and adds TLS to each before gRPC sees it. gRPC's own TLS could not close a
- * connection whose certificate has been revoked, so its client would never present a new one.
+ * connection whose certificate has been revoked, so its client would never present a new one. A connection that
+ * speaks HTTP/1 goes to the JSON gateway instead.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing and adding a listener have no result.
 final class AcceptedConnections extends ServerTransportFilter {
@@ -36,6 +39,12 @@ final class AcceptedConnections extends ServerTransportFilter {
 
     /** Leaves connections for the embedded clients of all nodes, without which no admitted client could be served. */
     private static final double MAX_UTILIZATION = 0.9;
+
+    /** With these, TCP ends the gateway's connection to a dead host within a minute, as gRPC's pings do. */
+    private static final int KEEP_ALIVE_IDLE_SECONDS = 30;
+
+    private static final int KEEP_ALIVE_INTERVAL_SECONDS = 10;
+    private static final int KEEP_ALIVE_PROBE_COUNT = 3;
 
     private record Endpoints(
             @Nullable SocketAddress local, @Nullable SocketAddress remote) {}
@@ -57,14 +66,14 @@ final class AcceptedConnections extends ServerTransportFilter {
     }
 
     /** Returns the first handler of a listening channel. */
-    ChannelHandler createAcceptHandler() {
+    ChannelHandler createAcceptHandler(CallRouter router) {
         return new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object accepted) {
                 ((Channel) accepted).pipeline().addFirst(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        initializeChannel(channel);
+                        initializeChannel(channel, router);
                     }
                 });
                 context.fireChannelRead(accepted);
@@ -72,7 +81,9 @@ final class AcceptedConnections extends ServerTransportFilter {
         };
     }
 
-    private void initializeChannel(Channel channel) {
+    private void initializeChannel(Channel channel, CallRouter router) {
+        // gRPC's initializer would send HTTP/2 frames at once. It has not run yet, because it was added after this one.
+        ChannelHandler grpcInitializer = channel.pipeline().removeLast();
         String address = String.valueOf(channel.remoteAddress());
         boolean isAdmitted = budget.tryAcquire(address, MAX_UTILIZATION);
         if (isAdmitted) {
@@ -85,9 +96,28 @@ final class AcceptedConnections extends ServerTransportFilter {
         Admission admission = new Admission(connection, isAdmitted);
         admissions.put(endpoints, admission);
         channel.closeFuture().addListener(_ -> admissions.remove(endpoints, admission));
+        channel.pipeline()
+                .addLast(new ProtocolDetector(
+                        () -> channel.pipeline().addLast(new IdleResetFilter(), grpcInitializer),
+                        () -> addGateway(admission, router)));
         if (!isAdmitted) {
             addRefusedConnection(connection);
         }
+    }
+
+    private void addGateway(Admission admission, CallRouter router) {
+        Channel channel = admission.connection.channel;
+        // The NIO transport ignores these options.
+        channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_INTERVAL_SECONDS);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPCNT, KEEP_ALIVE_PROBE_COUNT);
+        Attributes addresses = Attributes.newBuilder()
+                .set(Grpc.TRANSPORT_ATTR_LOCAL_ADDR, channel.localAddress())
+                .set(Grpc.TRANSPORT_ATTR_REMOTE_ADDR, channel.remoteAddress())
+                .build();
+        String refusal = admission.isAdmitted ? null : budget.getTotal().describeRefusal();
+        new GatewayHandler(router::getMethod, addAttributes(addresses, admission.connection), refusal)
+                .appendTo(channel.pipeline(), EtcdServer.MAX_METADATA_BYTES);
     }
 
     private void addRefusedConnection(ClientConnection connection) {
@@ -113,8 +143,12 @@ final class AcceptedConnections extends ServerTransportFilter {
             admission.connection.refuseConnection(budget.getTotal().describeRefusal());
             return attributes;
         }
-        Attributes.Builder result = attributes.toBuilder().set(ClientConnection.ATTRIBUTE, admission.connection);
-        SslHandler tls = admission.connection.channel.pipeline().get(SslHandler.class);
+        return addAttributes(attributes, admission.connection);
+    }
+
+    private static Attributes addAttributes(Attributes attributes, ClientConnection connection) {
+        Attributes.Builder result = attributes.toBuilder().set(ClientConnection.ATTRIBUTE, connection);
+        SslHandler tls = connection.channel.pipeline().get(SslHandler.class);
         if (tls != null) {
             result.set(Grpc.TRANSPORT_ATTR_SSL_SESSION, tls.engine().getSession());
         }

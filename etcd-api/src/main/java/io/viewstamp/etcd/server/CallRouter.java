@@ -1,5 +1,6 @@
 package io.viewstamp.etcd.server;
 
+import io.grpc.Attributes;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -49,24 +50,21 @@ final class CallRouter extends HandlerRegistry {
     }
 
     /** A user name and a token. */
-    private static final int MAX_AUTHENTICATE_BYTES = 16 * 1024;
+    private static final int MAX_NODE_REQUEST_BYTES = 16 * 1024;
 
     private final NamespaceSelector selector;
     private final Authorizer authorizer;
 
-    private final Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+    private final Map<String, ServerMethodDefinition<EncodedRequest, ?>> methods = new HashMap<>();
 
     CallRouter(NamespaceSelector selector, boolean secured) {
         this.selector = selector;
         this.authorizer = secured ? new CredentialAuthorizer() : Authorizer.ALLOW_ALL;
 
         if (secured) {
-            methods.put(
-                    EtcdMethods.AUTHENTICATE.getFullMethodName(),
-                    ServerMethodDefinition.create(
-                            EncodedRequest.deferParsing(EtcdMethods.AUTHENTICATE, MAX_AUTHENTICATE_BYTES),
-                            CallRouter::startAuthenticate));
+            addNodeMethod(EtcdMethods.AUTHENTICATE, CredentialAuthorizer::authenticateUser);
         }
+        addNodeMethod(EtcdMethods.HEALTH_CHECK, (_, request) -> ClusterCalls.checkHealth(request));
 
         addMethod(
                 ChunkMarshaller.allowChunks(EtcdMethods.RANGE),
@@ -76,7 +74,9 @@ final class CallRouter extends HandlerRegistry {
                         call,
                         keyspace,
                         _ -> Access.READ,
-                        (view, range) -> new RangeCall(view, range, call::reserveResponse).readRange()));
+                        (view, range) -> new RangeCall(
+                                        view, range, call.getBudget().getLimitBytes(), call::reserveResponse)
+                                .readRange()));
         addUnary(EtcdMethods.PUT, _ -> Access.WRITE, KeyCalls::putKey);
         addRelease(EtcdMethods.DELETE_RANGE, ReleaseCall::deleteRange);
         addRelease(
@@ -133,13 +133,19 @@ final class CallRouter extends HandlerRegistry {
 
     @Override
     public ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
-        ServerMethodDefinition<?, ?> method = methods.get(methodName);
+        return getMethod(methodName);
+    }
+
+    /** Returns a method that explains its refusal if {@code methodName} is not supported. */
+    ServerMethodDefinition<EncodedRequest, ?> getMethod(String methodName) {
+        ServerMethodDefinition<EncodedRequest, ?> method = methods.get(methodName);
         if (method != null) {
             return method;
         }
         Etcd.NoFields ignored = Etcd.NoFields.getDefaultInstance();
         return ServerMethodDefinition.create(
-                EtcdMethods.describeMethod(MethodType.UNKNOWN, methodName, ignored, ignored),
+                EncodedRequest.deferParsing(
+                        EtcdMethods.describeMethod(MethodType.UNARY, methodName, ignored, ignored), 0),
                 (call, _) -> rejectCall(call, explainUnsupported(methodName).asRuntimeException()));
     }
 
@@ -238,16 +244,27 @@ final class CallRouter extends HandlerRegistry {
         return listener;
     }
 
-    /** Authenticate has no namespace. */
-    private static ServerCall.Listener<EncodedRequest> startAuthenticate(
-            ServerCall<EncodedRequest, Etcd.AuthenticateResponse> call, Metadata headers) {
+    /** Adds a method that needs neither a namespace nor a credential. */
+    private <Q, R> void addNodeMethod(MethodDescriptor<Q, R> method, BiFunction<Attributes, Q, R> function) {
+        methods.put(
+                method.getFullMethodName(),
+                ServerMethodDefinition.create(
+                        EncodedRequest.deferParsing(method, MAX_NODE_REQUEST_BYTES),
+                        (call, headers) -> startNodeCall(method, call, headers, function)));
+    }
+
+    private static <Q, R> ServerCall.Listener<EncodedRequest> startNodeCall(
+            MethodDescriptor<Q, R> method,
+            ServerCall<EncodedRequest, R> call,
+            Metadata headers,
+            BiFunction<Attributes, Q, R> function) {
         try {
-            CallListener<Etcd.AuthenticateRequest, Etcd.AuthenticateResponse> listener = CallListener.admitCall(
-                    EtcdMethods.AUTHENTICATE, call, headers, selectAuthenticatePriority(call), _ -> {});
+            CallListener<Q, R> listener =
+                    CallListener.admitCall(method, call, headers, selectNodeCallPriority(call), _ -> {});
             listener.attachHandler(new CallHandler<>(listener.call) {
                 @Override
-                protected void onRequest(Etcd.AuthenticateRequest request) {
-                    completeCall(CredentialAuthorizer.authenticateUser(this.call.getAttributes(), request));
+                protected void onRequest(Q request) {
+                    completeCall(function.apply(this.call.getAttributes(), request));
                 }
             });
             return listener;
@@ -256,7 +273,7 @@ final class CallRouter extends HandlerRegistry {
         }
     }
 
-    private static Priority selectAuthenticatePriority(ServerCall<?, ?> call) {
+    private static Priority selectNodeCallPriority(ServerCall<?, ?> call) {
         ClientConnection connection = call.getAttributes().get(ClientConnection.ATTRIBUTE);
         return connection != null && connection.isAuthenticated() ? Priority.SHORT_CALL : Priority.UNAUTHENTICATED_CALL;
     }

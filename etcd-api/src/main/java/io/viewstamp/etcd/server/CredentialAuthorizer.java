@@ -3,7 +3,6 @@ package io.viewstamp.etcd.server;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.viewstamp.etcd.call.Authorizer;
 import io.viewstamp.etcd.call.ClientConnection;
 import io.viewstamp.etcd.call.EtcdErrors;
@@ -24,7 +23,10 @@ final class CredentialAuthorizer implements Authorizer {
 
     @Override
     public void checkAccess(Attributes connection, Metadata headers, String namespace, Access access) {
-        Principal principal = authenticateCaller(connection, readToken(headers));
+        String token = readToken(headers);
+        // etcd's clients authenticate again after exactly these two errors.
+        Principal principal = authenticateCaller(
+                connection, token, token.isEmpty() ? EtcdErrors.USER_EMPTY : EtcdErrors.INVALID_TOKEN);
         if (!principal.hasRight(namespace, access == Access.READ ? Right.READ : Right.WRITE)) {
             throw EtcdErrors.PERMISSION_DENIED.asRuntimeException();
         }
@@ -45,8 +47,11 @@ final class CredentialAuthorizer implements Authorizer {
     /** Serves Authenticate. The user is a client's name, and the password is its token, which the answer repeats. */
     static Etcd.AuthenticateResponse authenticateUser(Attributes connection, Etcd.AuthenticateRequest request) {
         String token = request.getPassword();
-        if (token.isEmpty() || !authenticateCaller(connection, token).name().equals(request.getName())) {
-            throw createFailure("the password is not a token of this client");
+        if (token.isEmpty()
+                || !authenticateCaller(connection, token, EtcdErrors.AUTHENTICATION_FAILED)
+                        .name()
+                        .equals(request.getName())) {
+            throw EtcdErrors.addCause(EtcdErrors.AUTHENTICATION_FAILED, "the password is not a token of this client");
         }
         return Etcd.AuthenticateResponse.newBuilder()
                 .setHeader(Etcd.ResponseHeader.getDefaultInstance())
@@ -54,21 +59,19 @@ final class CredentialAuthorizer implements Authorizer {
                 .build();
     }
 
-    private static Principal authenticateCaller(Attributes connection, String token) {
+    private static Principal authenticateCaller(Attributes connection, String token, Status error) {
         ClientConnection client = connection.get(ClientConnection.ATTRIBUTE);
         if (client == null || client.authenticator == null) {
-            throw createFailure("the connection has closed");
+            throw Status.UNAUTHENTICATED
+                    .withDescription("the connection has closed")
+                    .asRuntimeException();
         }
         try {
             Principal principal = client.authenticator.authenticateClient(token);
             client.onAuthenticated();
             return principal;
         } catch (AuthenticationException e) {
-            throw createFailure(String.valueOf(e.getMessage()));
+            throw EtcdErrors.addCause(error, String.valueOf(e.getMessage()));
         }
-    }
-
-    private static StatusRuntimeException createFailure(String problem) {
-        return Status.UNAUTHENTICATED.withDescription(problem).asRuntimeException();
     }
 }

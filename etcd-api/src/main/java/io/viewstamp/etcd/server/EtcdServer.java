@@ -31,6 +31,9 @@ public final class EtcdServer implements AutoCloseable {
     /** Above the limit of a native request, so that a slightly oversized one gets etcd's error. */
     public static final int MAX_MESSAGE_BYTES = 2 * 1024 * 1024;
 
+    /** A call with more fails. HTTP/2 closes its connection too if it has over a quarter more. */
+    static final int MAX_METADATA_BYTES = 64 * 1024;
+
     private static final int MAX_CALLS_PER_CONNECTION = 16_384;
     private static final long PING_INTERVAL_SECONDS = 30;
     private static final long SHUTDOWN_STEP_MILLIS = 500;
@@ -83,26 +86,28 @@ public final class EtcdServer implements AutoCloseable {
 
     private Server buildServer(EtcdOptions options, EtcdAddress listener) {
         NamespaceSelector selector = new NamespaceSelector(listener.namespace(), options.domain());
+        CallRouter router = new CallRouter(selector, options.security() != null);
         return NettyServerBuilder.forAddress(new InetSocketAddress(
                         listener.address().host(), listener.address().port()))
-                .channelFactory(this::createListeningChannel)
+                .channelFactory(() -> createListeningChannel(router))
                 .addTransportFilter(connections)
                 .addStreamTracerFactory(RequestMeter.FACTORY)
                 .bossEventLoopGroup(acceptorLoop)
                 .workerEventLoopGroup(loops)
                 .directExecutor()
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .maxInboundMetadataSize(MAX_METADATA_BYTES)
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
                 .keepAliveTime(PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .fallbackHandlerRegistry(new CallRouter(selector, options.security() != null))
+                .fallbackHandlerRegistry(router)
                 .build();
     }
 
-    private ServerChannel createListeningChannel() {
+    private ServerChannel createListeningChannel(CallRouter router) {
         ServerChannel channel = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
-        channel.pipeline().addFirst(connections.createAcceptHandler());
+        channel.pipeline().addFirst(connections.createAcceptHandler(router));
         return channel;
     }
 

@@ -1,0 +1,157 @@
+package io.viewstamp.etcd.gateway;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewstamp.etcd.call.ChunkMarshaller;
+import io.viewstamp.etcd.cluster.ClusterCalls;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+
+/** The JSON objects with which etcd 3.5 answers. */
+final class JsonResponses {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    /** The fields of one JSON object. */
+    interface Body {
+        void writeFields(JsonGenerator json) throws IOException;
+
+        /** Writes the object and a line feed, which separates the responses of a stream. */
+        default void writeTo(OutputStream output) {
+            try (JsonGenerator json = JSON.createGenerator(output)) {
+                json.writeStartObject();
+                writeFields(json);
+                json.writeEndObject();
+                json.writeRaw('\n');
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private JsonResponses() {}
+
+    static Body formatResponse(Message response) {
+        return json -> writeFields(response, json);
+    }
+
+    static Body formatStreamResponse(Message response) {
+        return json -> {
+            json.writeFieldName("result");
+            writeValue(response, json);
+        };
+    }
+
+    static Body formatError(Status status) {
+        return json -> {
+            json.writeStringField("error", getDescription(status));
+            json.writeNumberField("code", status.getCode().value());
+            json.writeStringField("message", getDescription(status));
+        };
+    }
+
+    static Body formatStreamError(Status status) {
+        return json -> {
+            json.writeObjectFieldStart("error");
+            json.writeNumberField("grpc_code", status.getCode().value());
+            json.writeNumberField("http_code", toHttpStatus(status).code());
+            json.writeStringField("message", getDescription(status));
+            json.writeStringField("http_status", toHttpStatus(status).reasonPhrase());
+            json.writeEndObject();
+        };
+    }
+
+    static Body formatVersion() {
+        return json -> {
+            json.writeStringField("etcdserver", ClusterCalls.ETCD_VERSION);
+            json.writeStringField("etcdcluster", ClusterCalls.ETCD_CLUSTER_VERSION);
+        };
+    }
+
+    static Body formatHealth(Status status) {
+        return json -> {
+            json.writeStringField("health", Boolean.toString(status.isOk()));
+            json.writeStringField("reason", status.isOk() ? "" : getDescription(status));
+        };
+    }
+
+    static HttpResponseStatus toHttpStatus(Status status) {
+        return switch (status.getCode()) {
+            case OK -> HttpResponseStatus.OK;
+            case CANCELLED -> HttpResponseStatus.REQUEST_TIMEOUT;
+            case INVALID_ARGUMENT, FAILED_PRECONDITION, OUT_OF_RANGE -> HttpResponseStatus.BAD_REQUEST;
+            case DEADLINE_EXCEEDED -> HttpResponseStatus.GATEWAY_TIMEOUT;
+            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case ALREADY_EXISTS, ABORTED -> HttpResponseStatus.CONFLICT;
+            case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+            case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+            case RESOURCE_EXHAUSTED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case UNIMPLEMENTED -> HttpResponseStatus.NOT_IMPLEMENTED;
+            case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case UNKNOWN, INTERNAL, DATA_LOSS -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+        };
+    }
+
+    private static String getDescription(Status status) {
+        return Objects.requireNonNullElse(
+                status.getDescription(), status.getCode().name());
+    }
+
+    /** Omits the fields that have their default value. */
+    private static void writeFields(Message message, JsonGenerator json) throws IOException {
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            if (field.isRepeated()) {
+                writeArray(message, field, json);
+            } else if (message.hasField(field)) {
+                json.writeFieldName(JsonNames.getName(field));
+                Object value = message.getField(field);
+                writeValue(
+                        field.getType() == FieldDescriptor.Type.UINT64 ? Long.toUnsignedString((Long) value) : value,
+                        json);
+            }
+        }
+    }
+
+    /** A message with chunks has one repeated field, which they continue. Only one chunk is decoded at a time. */
+    private static void writeArray(Message message, FieldDescriptor field, JsonGenerator json) throws IOException {
+        List<ByteString> chunks = ChunkMarshaller.getChunks(message);
+        if (message.getRepeatedFieldCount(field) == 0 && chunks.isEmpty()) {
+            return;
+        }
+        json.writeArrayFieldStart(JsonNames.getName(field));
+        writeElements(message, field, json);
+        for (ByteString chunk : chunks) {
+            writeElements(message.getParserForType().parseFrom(chunk), field, json);
+        }
+        json.writeEndArray();
+    }
+
+    private static void writeElements(Message message, FieldDescriptor field, JsonGenerator json) throws IOException {
+        for (Object element : (List<?>) message.getField(field)) {
+            writeValue(element, json);
+        }
+    }
+
+    private static void writeValue(Object value, JsonGenerator json) throws IOException {
+        switch (value) {
+            case Message message -> {
+                json.writeStartObject();
+                writeFields(message, json);
+                json.writeEndObject();
+            }
+            case ByteString bytes -> json.writeBinary(bytes.newInput(), bytes.size());
+            case Boolean flag -> json.writeBoolean(flag);
+            case EnumValueDescriptor constant -> json.writeString(constant.getName());
+            // Protobuf's JSON mapping writes 64-bit integers as strings.
+            default -> json.writeString(value.toString());
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.viewstamp.etcd.server;
+
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.util.List;
+
+/**
+ * Makes HTTP/2 ignore a RST_STREAM for a stream that the client has not opened. gRPC's C core sends one for a call that
+ * expires before its headers are written. etcd ignores it, whereas Netty would close the connection with all its calls.
+ */
+final class IdleResetFilter extends ByteToMessageDecoder {
+    /** HTTP/2 requires a receiver to ignore a frame of an unknown type. */
+    private static final int UNKNOWN_FRAME_TYPE = 0xF0;
+
+    private static final int TYPE_OFFSET = 3;
+    private static final int STREAM_ID_OFFSET = 5;
+
+    /** The bytes that precede the next frame header. */
+    private int remainingPayloadBytes = Http2CodecUtil.connectionPrefaceBuf().readableBytes();
+
+    private int lastOpenedStreamId;
+
+    /** Passes on all of {@code input} except for an incomplete frame header. */
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        int index = input.readerIndex();
+        while (true) {
+            int payloadBytes = Math.min(remainingPayloadBytes, input.writerIndex() - index);
+            remainingPayloadBytes -= payloadBytes;
+            index += payloadBytes;
+            if (input.writerIndex() - index < FRAME_HEADER_LENGTH) {
+                break;
+            }
+            filterHeader(input, index);
+            index += FRAME_HEADER_LENGTH;
+        }
+        if (index > input.readerIndex()) {
+            output.add(input.readRetainedSlice(index - input.readerIndex()));
+        }
+    }
+
+    private void filterHeader(ByteBuf input, int index) {
+        remainingPayloadBytes = input.getUnsignedMedium(index);
+        byte type = input.getByte(index + TYPE_OFFSET);
+        int streamId = input.getInt(index + STREAM_ID_OFFSET) & Integer.MAX_VALUE;
+        if (type == Http2FrameTypes.HEADERS) {
+            lastOpenedStreamId = Math.max(lastOpenedStreamId, streamId);
+        } else if (type == Http2FrameTypes.RST_STREAM && streamId > lastOpenedStreamId) {
+            input.setByte(index + TYPE_OFFSET, UNKNOWN_FRAME_TYPE);
+        }
+    }
+}
