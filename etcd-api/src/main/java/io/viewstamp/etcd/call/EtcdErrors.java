@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** etcd's errors, whose codes and descriptions clients match exactly, and their relation to native failures. */
 public final class EtcdErrors {
     /** Carries the native message, which etcd's fixed descriptions cannot include. */
-    static final Metadata.Key<byte[]> CAUSE_TRAILER =
+    public static final Metadata.Key<byte[]> CAUSE_TRAILER =
             Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
     public static final Status EMPTY_KEY = describeError(Status.INVALID_ARGUMENT, "key is not provided");

@@ -197,26 +197,25 @@ class GatewayCall<R> extends ServerCall<EncodedRequest, R> {
         }
         isClosed = true;
         discardBody();
-        runAfter(sendResult(status, exchange), () -> endCall(listener::onComplete));
+        runAfter(sendResult(status, trailers, exchange), () -> endCall(listener::onComplete));
     }
 
-    ChannelFuture sendResult(Status status, HttpExchange target) {
-        if (target.isStreaming()) {
-            if (!status.isOk()) {
-                target.sendChunk(target.encodeBody(JsonResponses.formatStreamError(status), _ -> {}));
-            }
-            return target.finishStream();
-        }
+    ChannelFuture sendResult(Status status, Metadata trailers, HttpExchange target) {
         if (status.isOk()) {
             ByteBuf body = Objects.requireNonNullElse(response, Unpooled.EMPTY_BUFFER);
             response = null;
-            return target.sendResponse(HttpResponseStatus.OK, body);
+            return target.isStreaming() ? target.finishStream() : target.sendResponse(HttpResponseStatus.OK, body);
         }
-        return target.sendResponse(
-                JsonResponses.toHttpStatus(status),
+        JsonResponses.Body error = JsonResponses.addCause(
                 getMethodDescriptor().getType().serverSendsOneMessage()
                         ? JsonResponses.formatError(status)
-                        : JsonResponses.formatStreamError(status));
+                        : JsonResponses.formatStreamError(status),
+                trailers);
+        if (!target.isStreaming()) {
+            return target.sendResponse(JsonResponses.toHttpStatus(status), error);
+        }
+        target.sendChunk(target.encodeBody(error, _ -> {}));
+        return target.finishStream();
     }
 
     /** The connection has closed. */

@@ -1,6 +1,7 @@
 package io.viewstamp.etcd.gateway;
 
 import io.grpc.Attributes;
+import io.grpc.Metadata;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.netty.channel.ChannelFuture;
@@ -22,7 +23,7 @@ final class HealthCall<R> extends GatewayCall<R> {
 
     /** A caller without a credential may learn nothing about a namespace, so for it a running node is healthy. */
     @Override
-    ChannelFuture sendResult(Status status, HttpExchange target) {
+    ChannelFuture sendResult(Status status, Metadata trailers, HttpExchange target) {
         Status health = status.equals(EtcdErrors.USER_EMPTY) ? Status.OK : status;
         return target.sendResponse(
                 health.isOk() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,

@@ -6,13 +6,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewstamp.etcd.call.ChunkMarshaller;
+import io.viewstamp.etcd.call.EtcdErrors;
 import io.viewstamp.etcd.cluster.ClusterCalls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 
@@ -66,6 +69,17 @@ final class JsonResponses {
             json.writeStringField("message", getDescription(status));
             json.writeStringField("http_status", toHttpStatus(status).reasonPhrase());
             json.writeEndObject();
+        };
+    }
+
+    /** Adds what gRPC has in the trailer {@link EtcdErrors#CAUSE_TRAILER}. */
+    static Body addCause(Body error, Metadata trailers) {
+        return json -> {
+            error.writeFields(json);
+            byte[] cause = trailers.get(EtcdErrors.CAUSE_TRAILER);
+            if (cause != null) {
+                json.writeStringField("viewstamp_cause", new String(cause, StandardCharsets.UTF_8));
+            }
         };
     }
 

@@ -149,7 +149,8 @@ public final class EtcdClient implements AutoCloseable {
         Call<R> result = new Call<>(new CompletableFuture<>(), new CompletableFuture<>());
         ClientCall<Q, R> call = openStream(method, result.firstResponse::complete, end -> {
             result.firstResponse.completeExceptionally(end);
-            result.status.complete(end.getStatus());
+            // The cause has the trailers.
+            result.status.complete(end.getStatus().withCause(end));
         });
         if (responseCount > 0) {
             call.request(responseCount);

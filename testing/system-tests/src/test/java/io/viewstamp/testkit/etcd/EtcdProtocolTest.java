@@ -16,7 +16,6 @@ import io.viewstamp.testkit.cluster.ClusterOptions;
 import io.viewstamp.testkit.cluster.LocalCluster;
 import io.viewstamp.testkit.cluster.LocalNode;
 import io.viewstamp.testkit.cluster.Polling;
-import io.viewstamp.testsupport.ExpectedFailure;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -113,7 +112,12 @@ class EtcdProtocolTest {
     }
 
     @Test
-    @ExpectedFailure("Netty treats RST_STREAM for an idle stream as a connection error, which etcd tolerates")
+    void callWithLargeMetadataIsServed() {
+        assertThat(client.withHeader("baggage", "x".repeat(60_000)).put("key", ZERO_BYTE))
+                .isPositive();
+    }
+
+    @Test
     void resetOfAnUnsentCallKeepsTheConnection() throws IOException {
         String settings = "000000040000000000";
         String reset = "000004030000000001" + "00000008";

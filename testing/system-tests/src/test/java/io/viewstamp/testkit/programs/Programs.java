@@ -2,6 +2,7 @@ package io.viewstamp.testkit.programs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,16 @@ public final class Programs {
         require(
                 succeeds("node", "-e", "require('etcd3')"),
                 "Node.js or the package etcd3 is absent: npm ci --prefix examples/node");
+    }
+
+    /** Returns the directory of PostgreSQL's programs. */
+    public static Path requirePatroni() {
+        File[] versions =
+                new File("/usr/lib/postgresql").listFiles(version -> new File(version, "bin/initdb").exists());
+        require(
+                versions != null && versions.length > 0 && succeeds("patroni", "--version"),
+                "Patroni or PostgreSQL is absent: apt install patroni python3-etcd postgresql");
+        return versions[0].toPath().resolve("bin");
     }
 
     public static void requirePromtool() {

@@ -75,8 +75,13 @@ public final class RunningProgram implements AutoCloseable {
         process.toHandle().destroy();
     }
 
-    public void kill() {
+    /** Sends SIGKILL, and does not wait for descendants that share the output. */
+    public void terminateForcibly() {
         process.toHandle().destroyForcibly();
+    }
+
+    public void kill() {
+        terminateForcibly();
         waitForExit();
     }
 

@@ -3,6 +3,7 @@ package io.viewstamp.testkit.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.viewstamp.client.ViewstampClient;
 import io.viewstamp.etcd.EtcdMethods;
@@ -16,9 +17,12 @@ import io.viewstamp.security.Identity;
 import io.viewstamp.security.TlsFiles;
 import io.viewstamp.testkit.cluster.ClusterCredentials;
 import io.viewstamp.testkit.etcd.EtcdClient;
+import io.viewstamp.testkit.etcd.GatewayClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,6 +32,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Which credentials the listeners of a secured cluster accept. */
 class AuthenticationTest extends SecuredClusterFixture {
+    private static final Status USER_EMPTY = Status.INVALID_ARGUMENT.withDescription("etcdserver: user name is empty");
+    private static final Status INVALID_TOKEN =
+            Status.UNAUTHENTICATED.withDescription("etcdserver: invalid auth token");
+    private static final Status AUTHENTICATION_FAILED =
+            Status.INVALID_ARGUMENT.withDescription("etcdserver: authentication failed, invalid user ID or password");
+
     /** {@code files} is null for no certificate. {@code problem} is a part of the expected refusal. */
     record Caller(String problem, TlsFiles files, String token) {}
 
@@ -58,10 +68,59 @@ class AuthenticationTest extends SecuredClusterFixture {
 
             for (EtcdClient.Call<?> call :
                     List.of(etcd.readKey("orders"), etcd.writeKey("orders"), etcd.watchKey("orders"))) {
-                assertThat(call.waitForCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
-                assertThat(call.status().join().getDescription()).contains(caller.problem);
+                assertEtcdError(call, caller.token.isEmpty() ? USER_EMPTY : INVALID_TOKEN, caller.problem);
             }
         }
+    }
+
+    private static void assertEtcdError(EtcdClient.Call<?> call, Status expected, String cause) {
+        Status actual = call.status().join();
+        assertThat(actual.getCode()).isEqualTo(expected.getCode());
+        assertThat(actual.getDescription()).isEqualTo(expected.getDescription());
+        assertThat(Status.trailersFromThrowable(actual.getCause())
+                        .get(Metadata.Key.of("viewstamp-cause-bin", Metadata.BINARY_BYTE_MARSHALLER)))
+                .asString(StandardCharsets.UTF_8)
+                .contains(cause);
+    }
+
+    @Test
+    void jsonGatewayChecksTheSameCredentialsAndRights() throws Exception {
+        String key = "{'key':<key>}";
+        try (GatewayClient anonymous = openGateway(null, "secrets", "");
+                GatewayClient writer = openGateway(null, "orders", WRITER_TOKEN);
+                GatewayClient stranger = openGateway(null, "secrets", WRITER_TOKEN);
+                GatewayClient expired = openGateway(null, "orders", EXPIRED_TOKEN);
+                GatewayClient reader = openGateway(credentials.getFiles(toClient("reader")), "orders", "")) {
+            assertThat(anonymous.post("/v3/kv/range", key).body().toString())
+                    .contains(USER_EMPTY.getDescription(), "no token and no certificate");
+            assertThat(anonymous.post("/v3/cluster/member/list", "").status()).isEqualTo(400);
+            assertThat(anonymous.get("/health").status()).isEqualTo(200);
+            assertThat(anonymous
+                            .post("/v3/auth/authenticate", "{'name':'writer','password':'" + WRITER_TOKEN + "'}")
+                            .body()
+                            .path("token")
+                            .asText())
+                    .isEqualTo(WRITER_TOKEN);
+            assertThat(writer.post("/v3/kv/put", key).status()).isEqualTo(200);
+            assertThat(stranger.post("/v3/kv/range", key).status()).isEqualTo(403);
+            assertThat(stranger.post("/v3/watch", "{'create_request':" + key + "}")
+                            .status())
+                    .isEqualTo(403);
+            assertThat(expired.post("/v3/kv/range", key).status()).isEqualTo(401);
+            assertThat(reader.post("/v3/kv/range", key).status()).isEqualTo(200);
+            assertThat(reader.post("/v3/kv/put", key).status()).isEqualTo(403);
+        }
+    }
+
+    /** The client offers both HTTP/2 and HTTP/1.1, as curl does. */
+    private static GatewayClient openGateway(TlsFiles files, String namespace, String token) throws Exception {
+        return new GatewayClient(
+                HttpClient.newBuilder().sslContext(FixedKeyManager.createContext(files)),
+                "https://" + node.getEtcdAddress(),
+                "viewstamp-namespace",
+                namespace,
+                "Authorization",
+                token);
     }
 
     @Test
@@ -153,14 +212,14 @@ class AuthenticationTest extends SecuredClusterFixture {
                             .join()
                             .getToken())
                     .isEqualTo(WRITER_TOKEN);
-            assertThat(List.of(
-                            etcd.startCall(
-                                    EtcdMethods.AUTHENTICATE,
-                                    "orders",
-                                    request.setName("admin").build()),
-                            etcd.readKey("orders")))
-                    .map(EtcdClient.Call::waitForCode)
-                    .containsOnly(Status.Code.UNAUTHENTICATED);
+            assertEtcdError(
+                    etcd.startCall(
+                            EtcdMethods.AUTHENTICATE,
+                            "orders",
+                            request.setName("admin").build()),
+                    AUTHENTICATION_FAILED,
+                    "not a token of this client");
+            assertEtcdError(etcd.readKey("orders"), USER_EMPTY, "no token");
         }
     }
 
