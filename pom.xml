@@ -41,6 +41,7 @@
     <module>testing/harness</module>
     <module>testing/benchmarks</module>
     <module>testing/scenarios</module>
+    <module>testing/conformance</module>
     <module>testing/testkit</module>
     <module>testing/system-tests</module>
   </modules>
@@ -144,6 +145,11 @@
       <dependency>
         <groupId>io.viewstamp</groupId>
         <artifactId>viewstamp-benchmarks</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewstamp</groupId>
+        <artifactId>viewstamp-conformance</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

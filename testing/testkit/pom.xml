@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-conformance</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
       <artifactId>viewstamp-scenarios</artifactId>
     </dependency>
     <dependency>

@@ -3,6 +3,7 @@ package io.viewstamp.testkit;
 import io.viewstamp.cli.command.Durations;
 import io.viewstamp.cli.command.Parsers;
 import io.viewstamp.testkit.bench.BenchCommand;
+import io.viewstamp.testkit.conformance.ConformanceCommand;
 import io.viewstamp.testkit.promises.CheckPromisesCommand;
 import io.viewstamp.testkit.scenario.ScenarioCommand;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "viewstamp-test",
         description = "Benchmarks and checks Viewstamp. For the simulator, see 'viewstamp-test simulate --help'.",
-        subcommands = {BenchCommand.class, ScenarioCommand.class, CheckHistoryCommand.class, CheckPromisesCommand.class
+        subcommands = {BenchCommand.class, ScenarioCommand.class, CheckHistoryCommand.class, CheckPromisesCommand.class, ConformanceCommand.class
         },
         footer = "%nExit codes: 0 no violation; 1 a violation; 2 invalid input; 3 the run could not complete.")
 public final class Main {

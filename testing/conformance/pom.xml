@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.viewstamp</groupId>
+    <artifactId>viewstamp-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>viewstamp-conformance</artifactId>
+  <description>The conformance suite for clients in all languages</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.viewstamp</groupId>
+      <artifactId>viewstamp-harness</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,45 @@
+package io.viewstamp.testkit.conformance.cases;
+
+import java.util.List;
+
+/** All cases of the suite. */
+public final class Cases {
+    public static final List<Case> ALL = List.of(
+            new Case("keys", KeyCases::checkKeys),
+            new Case("transactions", KeyCases::checkTransactions),
+            new Case("large-responses", KeyCases::checkLargeResponses),
+            new Case("large-revisions", KeyCases::checkLargeRevisions),
+            new Case("bad-arguments", ErrorCases::checkBadArguments),
+            new Case("credentials", ErrorCases::checkCredentials),
+            new Case("unreachable-cluster", ErrorCases::checkUnreachableCluster),
+            new Case("replaced-namespace", ErrorCases::checkReplacedNamespace),
+            new Case("lost-responses", RetryCases::checkLostResponses),
+            new Case("write-outcomes", RetryCases::checkWriteOutcomes),
+            new Case("refusal-delay", RetryCases::checkRefusalDelay),
+            new Case("evicted-client", RetryCases::checkEvictedClient),
+            new Case("silent-member", RetryCases::checkSilentMember),
+            new Case("watch-resumption", WatchCases::checkResumption),
+            new Case("watch-fragments", WatchCases::checkFragments),
+            new Case("watch-compaction", WatchCases::checkCompaction),
+            new Case("sessions", ElectionCases::checkSessions),
+            new Case("elections", ElectionCases::checkElections),
+            new Case("leadership-deadline", DeadlineCases::checkLeadershipDeadline),
+            new Case("late-renewal", DeadlineCases::checkLateRenewal),
+            new Case("paused-process", DeadlineCases::checkPausedProcess),
+            new Case("shard-handoff", ShardCases::checkHandoff),
+            new Case("shard-callback-failures", ShardCases::checkCallbackFailures),
+            new Case("shard-replacement", ShardCases::checkReplacement),
+            new Case("shard-observation", ShardCases::checkObservation),
+            new Case("node-faults", NodeFaultCase::checkNodeFaults, true));
+
+    private Cases() {}
+
+    /** Throws {@link IllegalArgumentException} for an unknown name. */
+    public static Case findCase(String name) {
+        return ALL.stream()
+                .filter(testCase -> testCase.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("case=" + name + " is not one of "
+                        + ALL.stream().map(Case::name).toList()));
+    }
+}

@@ -1,0 +1,39 @@
+package io.viewstamp.testkit.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewstamp.testkit.conformance.cases.Cases;
+import io.viewstamp.testkit.conformance.proxy.Defect;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlantedDefectTest {
+    private static ConformanceSuite suite;
+
+    @BeforeAll
+    static void startSuite() {
+        suite = new ConformanceSuite(ConformanceSuite.findAdapterCommand(ConformanceTest.CHECKOUT, "java"), null);
+    }
+
+    @AfterAll
+    static void closeSuite() {
+        suite.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "RETRY_WITH_NEW_NUMBER, lost-responses, DUPLICATED_WRITE",
+        "LATE_WATCH_RESUMPTION, watch-resumption, WATCH_GAP",
+        "DEADLINE_FROM_RESPONSE, leadership-deadline, ms after the TTL since the last renewal was sent",
+    })
+    void caseReportsTheDefect(Defect defect, String caseName, String expectedViolation) {
+        List<String> violations = suite.runCases(List.of(Cases.findCase(caseName)), defect, _ -> {})
+                .getFirst()
+                .violations();
+
+        assertThat(violations).anySatisfy(violation -> assertThat(violation).contains(expectedViolation));
+    }
+}
