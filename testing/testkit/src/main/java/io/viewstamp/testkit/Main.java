@@ -17,7 +17,12 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "viewstamp-test",
         description = "Benchmarks and checks Viewstamp. For the simulator, see 'viewstamp-test simulate --help'.",
-        subcommands = {BenchCommand.class, ScenarioCommand.class, CheckHistoryCommand.class, CheckPromisesCommand.class, ConformanceCommand.class
+        subcommands = {
+            BenchCommand.class,
+            ScenarioCommand.class,
+            CheckHistoryCommand.class,
+            CheckPromisesCommand.class,
+            ConformanceCommand.class
         },
         footer = "%nExit codes: 0 no violation; 1 a violation; 2 invalid input; 3 the run could not complete.")
 public final class Main {
