@@ -16,6 +16,7 @@ import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.DeletionStep;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.codec.KeyWrite;
@@ -26,7 +27,6 @@ import io.viewstamp.statemachine.cost.WriteBacklog;
 import io.viewstamp.statemachine.cost.WriteCost;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.keys.Records;
-import io.viewstamp.statemachine.namespace.HeapSizes;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import java.util.List;
 import java.util.function.Predicate;
@@ -196,7 +196,7 @@ public final class WriteAdmission {
             return true;
         }
         byte[] replaced = state.keys.tree.get(write.key());
-        return !write.isConditional() && replaced != null && bytes <= HeapSizes.estimateRecord(replaced);
+        return !write.isConditional() && replaced != null && bytes <= Records.estimateHeapBytes(replaced);
     }
 
     private static Failure createRefusal(String shortage) {

@@ -97,7 +97,7 @@ public final class EntryExecution {
                             }
                             ByteString key = uncheckedKeys.next();
                             stepBudget.chargeRecord(key.size());
-                            limit.checkKey(state, key);
+                            limit.checkKey(state.acquisitions, key);
                         }
                         return selected.stream()
                                         .allMatch(session -> state.keys.deleteSessionKeys(session.id, stepBudget))

@@ -58,8 +58,11 @@ final class KeyCommands implements CommandHandler {
                         state, command.getPut(), false, new ResponseLimit(state.settings), execution.getBudget()));
             case DELETE_RANGE ->
                 execution.advanceTask(
-                        () -> AcquisitionLimit.fromCommand(state, command)
-                                .startDeletion(state, command.getDeleteRange(), new ResponseLimit(state.settings)),
+                        () -> AcquisitionLimit.fromCommand(state.acquisitions, command)
+                                .startDeletion(
+                                        state.acquisitions,
+                                        command.getDeleteRange(),
+                                        new ResponseLimit(state.settings)),
                         result::setDeleteRange);
             case TXN ->
                 execution.advanceTask(
@@ -67,12 +70,11 @@ final class KeyCommands implements CommandHandler {
                                 state,
                                 state.keys.liveReader,
                                 command.getTxn(),
-                                AcquisitionLimit.fromCommand(state, command)),
+                                AcquisitionLimit.fromCommand(state.acquisitions, command)),
                         response -> {
                             TxnOperations.forEachOperation(
                                     command.getTxn(),
-                                    operation -> Transaction.recordAcquisition(
-                                            state,
+                                    operation -> state.acquisitions.recordAcquisition(
                                             operation.getPut().getKey(),
                                             Transaction.resolveSessionId(state, operation.getPut())));
                             result.setTxn(response);

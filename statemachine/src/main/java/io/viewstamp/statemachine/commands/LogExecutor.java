@@ -112,10 +112,10 @@ public final class LogExecutor {
             if (succeeds) {
                 state.checkKeyOwner(write.key(), write.value(), write.sessionId(), write.isConditional());
                 state.keys.put(write.key(), previous, write.value(), write.sessionId());
-                Transaction.recordRewrite(state, previous, write.sessionId(), false);
+                state.acquisitions.recordRewrite(previous, write.sessionId(), false);
             }
             if (write.isConditional() && write.sessionId() != 0) {
-                Transaction.recordAcquisition(state, ByteString.copyFrom(write.key()), write.sessionId());
+                state.acquisitions.recordAcquisition(ByteString.copyFrom(write.key()), write.sessionId());
             }
             if (succeeds) {
                 checkQuota();
@@ -254,7 +254,7 @@ public final class LogExecutor {
     private void commitRevision() {
         state.elections.updateGrants(state.keys.getRevision() + 1);
         state.shardSets.updateGrants(state.keys.getRevision() + 1);
-        state.effects.keyChangeCount = state.keys.commit(!state.effects.changedElections.isEmpty());
+        state.effects.keyChangeCount = state.keys.commit(!state.effects.grants.changedElections.isEmpty());
     }
 
     private static Response toResponse(RequestException exception) {

@@ -5,10 +5,10 @@ import static io.viewstamp.statemachine.RequestChecks.checkBounds;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.CommandResult;
 import io.viewstamp.protocol.Limits;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.cost.GrowthEstimator;
 import io.viewstamp.statemachine.legacy.AcquisitionLimit;
 import io.viewstamp.statemachine.namespace.GrantDelay;
-import io.viewstamp.statemachine.namespace.HeapSizes;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import java.util.EnumSet;
@@ -50,8 +50,8 @@ final class SessionCommands implements CommandHandler {
                     GrantDelay.checkElapsed(state);
                 }
                 Session session = state.shardSets.incarnations.executeWithNextNumber(
-                        state,
                         execution.getOpNumber(),
+                        state.keys.getRevision(),
                         generation -> state.sessions.openSession(command.getOpenSession(), generation));
                 state.effects.openedSession = session;
                 result.setSession(state.describeSession(session, session.ttlMillis));
@@ -64,7 +64,7 @@ final class SessionCommands implements CommandHandler {
             case REVOKE_SESSION ->
                 execution.revokeSessions(
                         () -> List.of(state.sessions.getSession(command.getRevokeSession())),
-                        AcquisitionLimit.fromCommand(state, command));
+                        AcquisitionLimit.fromCommand(state.acquisitions, command));
             default -> throw CommandHandler.newForeignCommandException(command);
         }
     }

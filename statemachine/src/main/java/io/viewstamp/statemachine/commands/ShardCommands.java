@@ -52,8 +52,8 @@ final class ShardCommands implements CommandHandler {
             case JOIN_SHARD_SET -> {
                 JoinShardSetRequest request = command.getJoinShardSet();
                 ShardMembershipInfo membership = state.shardSets.incarnations.executeWithNextNumber(
-                        state,
                         execution.getOpNumber(),
+                        state.keys.getRevision(),
                         maxIncarnation -> state.shardSets.join(
                                 request,
                                 state.sessions.getSession(request.getSession()),

@@ -21,7 +21,6 @@ import io.viewstamp.statemachine.keys.ResponseLimit;
 import io.viewstamp.statemachine.legacy.AcquisitionLimit;
 import io.viewstamp.statemachine.legacy.LockKeys;
 import io.viewstamp.statemachine.namespace.NamespaceState;
-import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.work.ResumableTask;
 import io.viewstamp.statemachine.work.WorkBudget;
 import java.util.ArrayDeque;
@@ -150,7 +149,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
                 case PUT -> budget -> result.setPut(putKey(state, next.getPut(), isConditional, limit, budget));
                 case DELETE_RANGE ->
                     acquisitionLimit
-                            .startDeletion(state, next.getDeleteRange(), limit)
+                            .startDeletion(state.acquisitions, next.getDeleteRange(), limit)
                             .mapResult(result::setDeleteRange);
                 case TXN -> nestedBranches.remove().mapResult(result::setTxn);
                 case BODY_NOT_SET -> throw new IllegalStateException("a logged operation has no known body");
@@ -180,22 +179,8 @@ public final class Transaction implements ResumableTask<TxnResponse> {
                 : PutResponse.getDefaultInstance();
         budget.chargeRecord(value.size() + (previous == null ? 0 : previous.length));
         state.keys.put(key, previous, value, sessionId);
-        recordRewrite(state, previous, sessionId, request.getReacquiresLock());
+        state.acquisitions.recordRewrite(previous, sessionId, request.getReacquiresLock());
         return response;
-    }
-
-    /** A change of a key's session is an acquisition, because the previous session keeps the record of the earlier ones. */
-    public static void recordRewrite(
-            NamespaceState state, byte @Nullable [] previous, long sessionId, boolean reacquiresLock) {
-        if (previous == null || !state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)) {
-            return;
-        }
-        boolean changesSession = Records.getSessionId(previous) != sessionId;
-        if (sessionId != 0 && (reacquiresLock || changesSession)) {
-            state.sessions.getSession(sessionId, 0).reacquisitionRevision = state.keys.getRevision() + 1;
-        } else if (changesSession) {
-            state.sessions.detachmentRevisions.recordNumber(Records.getKey(previous), state.keys.getRevision() + 1);
-        }
     }
 
     private ResumableTask<Boolean> startComparison(Compare compare) {
@@ -227,39 +212,10 @@ public final class Transaction implements ResumableTask<TxnResponse> {
         };
     }
 
-    /**
-     * Call this between the execution and the commit of a transaction, for each put in any of its branches. If {@code key} now
-     * has {@code sessionId}, the client may conclude that it holds that lock, whichever branch has run.
-     */
-    public static void recordAcquisition(NamespaceState state, ByteString key, long sessionId) {
-        byte[] record = sessionId != 0 && state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
-                ? state.keys.tree.get(key.toByteArray())
-                : null;
-        if (record == null || Records.getSessionId(record) != sessionId) {
-            return;
-        }
-        Session session = state.sessions.getSession(sessionId, 0);
-        if (Records.getModRevision(record) <= state.keys.getRevision()) {
-            session.confirmationNumber = ++state.sessions.lastConfirmationNumber;
-            session.confirmedKeyBits |= AcquisitionLimit.computeKeyBits(key);
-            state.sessions.keyConfirmationNumbers.recordNumber(key, session.confirmationNumber);
-        } else if (Records.getCreateRevision(record) <= state.keys.getRevision()) {
-            session.reacquisitionRevision = Records.getModRevision(record);
-        }
-    }
-
     /** Returns the session that {@code put} names, or with keep_session that of its key, or 0. */
     public static long resolveSessionId(NamespaceState state, PutRequest put) {
         byte[] record = put.getKeepSession() ? state.keys.tree.get(put.getKey().toByteArray()) : null;
         return record == null ? put.getSessionId() : Records.getSessionId(record);
-    }
-
-    /** For an ephemeral {@code record}. A session records only its last reacquisition, which may be that of another key. */
-    public static long computeAcquisitionRevision(NamespaceState state, byte[] record) {
-        Session session = state.sessions.findSession(Records.getSessionId(record), 0);
-        long reacquisitionRevision = session == null ? Long.MAX_VALUE : session.reacquisitionRevision;
-        return Math.max(
-                Records.getCreateRevision(record), Math.min(Records.getModRevision(record), reacquisitionRevision));
     }
 
     private boolean holdsFor(Compare compare, byte[] record) {
@@ -269,7 +225,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
             case MOD_REVISION ->
                 Long.compare(
                         compare.getAcquisitionsOnly() && state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
-                                ? (LockKeys.isLock(record) ? computeAcquisitionRevision(state, record) : 0)
+                                ? (LockKeys.isLock(record) ? state.acquisitions.computeAcquisitionRevision(record) : 0)
                                 : Records.getModRevision(record),
                         compare.getModRevision());
             case SESSION_ID -> Long.compare(Records.getSessionId(record), compare.getSessionId());

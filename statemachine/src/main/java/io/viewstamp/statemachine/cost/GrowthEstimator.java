@@ -8,11 +8,11 @@ import io.viewstamp.protocol.ManageShardSetRequest;
 import io.viewstamp.protocol.PutRequest;
 import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.legacy.HeapDiscount;
-import io.viewstamp.statemachine.namespace.HeapSizes;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.shards.ShardSet;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class GrowthEstimator {
     public boolean isLargeDeletion(DeleteRangeRequest deletion) {
         long[] freedBytes = {0};
         state.keys.tree.scan(KeyRange.of(deletion.getKey(), deletion.getRangeEnd()), false, record -> {
-            freedBytes[0] += HeapSizes.estimateRecord(record);
+            freedBytes[0] += Records.estimateHeapBytes(record);
             return freedBytes[0] < MIN_LARGE_DELETION_BYTES;
         });
         return freedBytes[0] >= MIN_LARGE_DELETION_BYTES;
@@ -134,6 +134,6 @@ public final class GrowthEstimator {
         }
         long sessionId = put.getKeepSession() ? Records.getSessionId(replaced) : put.getSessionId();
         int bytes = HeapSizes.estimateRecord(put.getKeepValue() ? replaced.length : length, sessionId != 0);
-        return Math.max(0, bytes - HeapSizes.estimateRecord(replaced));
+        return Math.max(0, bytes - Records.estimateHeapBytes(replaced));
     }
 }

@@ -9,7 +9,6 @@ import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
 import io.viewstamp.statemachine.sessions.Session;
-import io.viewstamp.statemachine.shards.ShardSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +27,7 @@ public final class Election {
     public final String name;
 
     /** Null unless this is a shard. */
-    public @Nullable ShardSet shardSet;
+    public @Nullable ElectionGroup shardSet;
 
     public final int shardIndex;
 
@@ -50,7 +49,7 @@ public final class Election {
 
     public @Nullable Hold hold;
 
-    Election(String name, @Nullable ShardSet shardSet, int shardIndex) {
+    Election(String name, @Nullable ElectionGroup shardSet, int shardIndex) {
         this.name = name;
         this.shardSet = shardSet;
         this.shardIndex = shardIndex;

@@ -15,10 +15,9 @@ import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
 import io.viewstamp.statemachine.format.HoldState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
-import io.viewstamp.statemachine.namespace.Effects;
 import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.sessions.SessionIndex;
 import io.viewstamp.statemachine.sessions.SessionTable;
-import io.viewstamp.statemachine.shards.ShardSet;
 import io.viewstamp.statemachine.work.ReplayCost;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -43,19 +43,25 @@ public final class Elections {
     public final ElectionBudget budget = new ElectionBudget();
     public final ReplayCost replayCost;
 
-    private final Effects effects;
+    private final GrantChanges changes;
 
     /** Elections with a leader, candidate or hold, and all shards. One map, so that no name can be both. */
     private final Map<String, Election> electionsByName = new HashMap<>();
 
     private final TreeMap<String, Election> plainElections = new TreeMap<>();
+    private final SessionIndex<Election> electionsBySession = new SessionIndex<>();
     private final TreeMap<Long, Hold> holds = new TreeMap<>();
     private final Set<Election> dirtyElections = new LinkedHashSet<>();
     private boolean areGrantsSuspended;
 
-    public Elections(Effects effects, ReplayCost replayCost) {
+    public Elections(GrantChanges changes, ReplayCost replayCost) {
         this.replayCost = replayCost;
-        this.effects = effects;
+        this.changes = changes;
+    }
+
+    /** Returns, by name, the elections and shards in which {@code session} leads or waits. */
+    public NavigableMap<String, Election> getElections(Session session) {
+        return electionsBySession.getValues(session);
     }
 
     public long getStoredBytes() {
@@ -128,12 +134,12 @@ public final class Elections {
             if (!election.shardSet.isReplaceable()) {
                 throw new RequestException(
                         FailureCode.INVALID_ARGUMENT,
-                        "election=" + name + " is a shard of shard_set=" + election.shardSet.name);
+                        "election=" + name + " is a shard of shard_set=" + election.shardSet.getName());
             }
             election.shardSet.drop();
             election = null;
         }
-        if (session.elections.containsKey(name)) {
+        if (getElections(session).containsKey(name)) {
             return;
         }
         budget.checkCapacity(ElectionBudget.getEntryBytes(name, value));
@@ -145,7 +151,7 @@ public final class Elections {
     }
 
     public void resign(ResignRequest request, Session session) {
-        Election election = session.elections.get(request.getElection());
+        Election election = getElections(session).get(request.getElection());
         long token = request.getToken();
         if (election == null || (token != 0 && !(election.isLedBy(session) && election.token == token))) {
             return;
@@ -167,7 +173,7 @@ public final class Elections {
 
     /** Ends the grants and candidacies of a session that has left its shard sets. */
     public void removeSession(Session session) {
-        new ArrayList<>(session.elections.values()).forEach(election -> withdraw(election, session));
+        new ArrayList<>(getElections(session).values()).forEach(election -> withdraw(election, session));
     }
 
     /** Keeps the elections that {@code sessions} lead from being granted again for the longest of their TTLs. */
@@ -177,7 +183,7 @@ public final class Elections {
                 sessions.stream().mapToLong(session -> session.ttlMillis).max().orElse(0),
                 false);
         for (Session session : sessions) {
-            for (Election election : session.elections.values()) {
+            for (Election election : getElections(session).values()) {
                 if (election.isLedBy(session)) {
                     addToHold(election, hold);
                 }
@@ -191,7 +197,7 @@ public final class Elections {
     public void addHold(Hold hold) {
         holds.put(hold.id, hold);
         areGrantsSuspended |= hold.coversAllElections;
-        effects.addedHold = hold;
+        changes.addedHold = hold;
     }
 
     /** Returns true if the hold had suspended all grants. */
@@ -254,18 +260,18 @@ public final class Elections {
                 ? 0
                 : election.shardSet.getMemberValue(session).size();
         setLeaderValue(election, value);
-        session.addElection(election);
+        electionsBySession.addValue(session, election.name, election);
     }
 
     public void requestRelease(Election election, ShardReleaseReason reason) {
         replayCost.chargeChange();
         election.isReleaseRequested = true;
         election.releaseReason = reason;
-        effects.changedElections.add(election);
+        changes.changedElections.add(election);
     }
 
     public void endGrant(Election election) {
-        requireNonNull(election.leader).elections.remove(election.name);
+        electionsBySession.removeValue(requireNonNull(election.leader), election.name);
         election.leader = null;
         election.token = 0;
         election.isReleaseRequested = false;
@@ -277,7 +283,7 @@ public final class Elections {
         if (election.isLedBy(session)) {
             endGrant(election);
         } else {
-            session.elections.remove(election.name);
+            electionsBySession.removeValue(session, election.name);
             budget.addBytes(-election.removeCandidate(session).size());
         }
         budget.addBytes(-ElectionBudget.getEntryBytes(election.name, ByteString.EMPTY));
@@ -289,10 +295,10 @@ public final class Elections {
         replayCost.chargeChange();
         budget.addBytes(election.computeAddedBytes(value));
         election.leaderValue = value;
-        effects.changedElections.add(election);
+        changes.changedElections.add(election);
         if (election.shardSet != null) {
-            effects.shardsWithNewOwner.add(election);
-            effects.changedShardSets.add(election.shardSet.name);
+            changes.shardsWithNewOwner.add(election);
+            changes.changedShardSets.add(election.shardSet.getName());
         }
     }
 
@@ -316,9 +322,9 @@ public final class Elections {
         }
     }
 
-    public Election addShard(ShardSet shardSet, int index) {
+    public Election addShard(ElectionGroup shardSet, int index) {
         replayCost.chargeChange();
-        Election shard = new Election(shardSet.name + "/" + index, shardSet, index);
+        Election shard = new Election(shardSet.getName() + "/" + index, shardSet, index);
         if (electionsByName.put(shard.name, shard) != null) {
             throw new IllegalStateException("election=" + shard.name + " exists already");
         }
@@ -331,7 +337,7 @@ public final class Elections {
 
     private void addCandidate(Election election, Session session, ByteString value) {
         election.addCandidate(session, value);
-        session.addElection(election);
+        electionsBySession.addValue(session, election.name, election);
         budget.addBytes(ElectionBudget.getEntryBytes(election.name, value));
     }
 
@@ -378,7 +384,7 @@ public final class Elections {
                 grantToFirstCandidate(election, state.getToken());
             }
             restoreHold(election, state);
-            effects.clear();
+            changes.clear();
         }
     }
 

@@ -7,7 +7,6 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.legacy.LockKeys;
-import io.viewstamp.statemachine.namespace.HeapSizes;
 import io.viewstamp.statemachine.work.WorkBudget;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -205,7 +204,7 @@ public final class KeyStore {
         if (removed != null) {
             storedBytes -= removed.length;
             sizes.countRecord(removed, -1);
-            heapBytes -= HeapSizes.estimateRecord(removed);
+            heapBytes -= Records.estimateHeapBytes(removed);
             long sessionId = Records.getSessionId(removed);
             if (sessionId != 0) {
                 ephemeralKeyCount--;
@@ -221,7 +220,7 @@ public final class KeyStore {
         if (added != null) {
             storedBytes += added.length;
             sizes.countRecord(added, 1);
-            heapBytes += HeapSizes.estimateRecord(added);
+            heapBytes += Records.estimateHeapBytes(added);
             long sessionId = Records.getSessionId(added);
             if (sessionId != 0) {
                 ephemeralKeyCount++;

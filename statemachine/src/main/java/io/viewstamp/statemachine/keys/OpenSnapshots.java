@@ -1,6 +1,5 @@
 package io.viewstamp.statemachine.keys;
 
-import io.viewstamp.statemachine.namespace.HeapSizes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,7 +44,7 @@ final class OpenSnapshots {
     /** A rollback does not undo this, because it restores a copy of {@code record}. */
     void onRecordReplaced(byte[] record) {
         for (OpenSnapshot snapshot : snapshots) {
-            snapshot.replacedBytes += snapshot.containsRecord(record) ? HeapSizes.estimateRecord(record) : 0;
+            snapshot.replacedBytes += snapshot.containsRecord(record) ? Records.estimateHeapBytes(record) : 0;
         }
     }
 
@@ -54,13 +53,13 @@ final class OpenSnapshots {
             if (snapshot.deletedBytes == 0) {
                 snapshot.firstDeletionRevision = deletionRevision;
             }
-            snapshot.deletedBytes += snapshot.containsRecord(record) ? HeapSizes.estimateRecord(record) : 0;
+            snapshot.deletedBytes += snapshot.containsRecord(record) ? Records.estimateHeapBytes(record) : 0;
         }
     }
 
     void onDeletionRolledBack(byte[] record) {
         for (OpenSnapshot snapshot : snapshots) {
-            snapshot.deletedBytes -= snapshot.containsRecord(record) ? HeapSizes.estimateRecord(record) : 0;
+            snapshot.deletedBytes -= snapshot.containsRecord(record) ? Records.estimateHeapBytes(record) : 0;
         }
     }
 

@@ -12,6 +12,7 @@ import static io.viewstamp.statemachine.codec.RecordLayout.VERSION_OFFSET;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.viewstamp.protocol.KeyValue;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.codec.RecordLayout;
 import java.util.Arrays;
 
@@ -133,5 +134,9 @@ public final class Records {
                 .setVersion(getVersion(record))
                 .setSessionId(getSessionId(record))
                 .build();
+    }
+
+    public static int estimateHeapBytes(byte[] record) {
+        return HeapSizes.estimateRecord(record.length, getSessionId(record) != 0);
     }
 }

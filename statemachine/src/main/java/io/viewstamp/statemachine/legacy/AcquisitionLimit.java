@@ -8,13 +8,11 @@ import io.viewstamp.protocol.Failure;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.statemachine.RequestException;
-import io.viewstamp.statemachine.commands.Transaction;
 import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.KeyTree;
 import io.viewstamp.statemachine.keys.RangeDeletion;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.keys.ResponseLimit;
-import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.work.ResumableTask;
 import io.viewstamp.statemachine.work.WorkBudget;
@@ -31,8 +29,9 @@ public record AcquisitionLimit(
     public static final AcquisitionLimit UNLIMITED =
             new AcquisitionLimit(Long.MAX_VALUE, Long.MAX_VALUE, false, false, false);
 
-    public static AcquisitionLimit fromCommand(NamespaceState state, Command command) {
-        return command.hasMaxAcquisitionRevision() && state.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
+    public static AcquisitionLimit fromCommand(Acquisitions acquisitions, Command command) {
+        return command.hasMaxAcquisitionRevision()
+                        && acquisitions.features.hasFeatureLevel(FeatureLevel.ACQUISITION_LIMITS)
                 ? new AcquisitionLimit(
                         command.getMaxAcquisitionRevision(),
                         command.getMaxConfirmationNumber(),
@@ -54,15 +53,15 @@ public record AcquisitionLimit(
 
     /** Returns a task that checks all keys of {@code request}, as {@link #checkKey} does, before it deletes the first. */
     public ResumableTask<DeleteRangeResponse> startDeletion(
-            NamespaceState state, DeleteRangeRequest request, ResponseLimit responseLimit) {
-        RangeDeletion deletion = new RangeDeletion(state.keys, request, responseLimit);
+            Acquisitions acquisitions, DeleteRangeRequest request, ResponseLimit responseLimit) {
+        RangeDeletion deletion = new RangeDeletion(acquisitions.keys, request, responseLimit);
         if (isUnlimited()
-                || (state.keys.getEphemeralKeyCount() == 0
-                        && state.sessions.detachmentRevisions.getEntryCount() == 0)) {
+                || (acquisitions.keys.getEphemeralKeyCount() == 0
+                        && acquisitions.detachmentRevisions.getEntryCount() == 0)) {
             return deletion;
         }
         if (request.getRangeEnd().isEmpty()) {
-            checkKey(state, request.getKey());
+            checkKey(acquisitions, request.getKey());
             return deletion;
         }
         if (exemptsRanges) {
@@ -70,7 +69,7 @@ public record AcquisitionLimit(
         }
         return new ResumableTask<>() {
             private KeyTree.@Nullable Cursor uncheckedRecords =
-                    state.keys.tree.openCursor(KeyRange.of(request.getKey(), request.getRangeEnd()), false);
+                    acquisitions.keys.tree.openCursor(KeyRange.of(request.getKey(), request.getRangeEnd()), false);
 
             @Override
             public @Nullable DeleteRangeResponse advance(WorkBudget budget) {
@@ -83,7 +82,7 @@ public record AcquisitionLimit(
                         uncheckedRecords = null;
                     } else {
                         budget.chargeRecord(Records.getKeyEnd(record));
-                        checkRecord(state, record);
+                        checkRecord(acquisitions, record);
                     }
                 }
                 return deletion.advance(budget);
@@ -92,36 +91,36 @@ public record AcquisitionLimit(
     }
 
     /** Throws {@code RequestException} if {@code key} may have been acquired, or detached from its session, after this limit. */
-    public void checkKey(NamespaceState state, ByteString key) {
-        byte[] record = state.keys.tree.get(key.toByteArray());
+    public void checkKey(Acquisitions acquisitions, ByteString key) {
+        byte[] record = acquisitions.keys.tree.get(key.toByteArray());
         if (record != null) {
-            checkRecord(state, record);
+            checkRecord(acquisitions, record);
         }
     }
 
-    private boolean isExceededBy(NamespaceState state, byte[] record) {
+    private boolean isExceededBy(Acquisitions acquisitions, byte[] record) {
         ByteString key = Records.getKey(record);
         long modRevision = Records.getModRevision(record);
-        Session session = state.sessions.findSession(Records.getSessionId(record), 0);
+        Session session = acquisitions.sessions.findSession(Records.getSessionId(record), 0);
         if (session == null) {
             long minRevision = Math.max(maxRevision, Records.getCreateRevision(record));
             return modRevision > minRevision
-                    && state.sessions.detachmentRevisions.getUpperBound(key) > minRevision
-                    && (!ignoresEvictedDetachments || state.sessions.detachmentRevisions.containsKey(key));
+                    && acquisitions.detachmentRevisions.getUpperBound(key) > minRevision
+                    && (!ignoresEvictedDetachments || acquisitions.detachmentRevisions.containsKey(key));
         }
-        return (countsOverwrites ? modRevision : Transaction.computeAcquisitionRevision(state, record)) > maxRevision
+        return (countsOverwrites ? modRevision : acquisitions.computeAcquisitionRevision(record)) > maxRevision
                 || (session.confirmationNumber > maxConfirmationNumber
                         && (computeKeyBits(key) & ~session.confirmedKeyBits) == 0
-                        && state.sessions.keyConfirmationNumbers.getUpperBound(key) > maxConfirmationNumber);
+                        && acquisitions.keyConfirmationNumbers.getUpperBound(key) > maxConfirmationNumber);
     }
 
-    private void checkRecord(NamespaceState state, byte[] record) {
-        if (isExceededBy(state, record)) {
+    private void checkRecord(Acquisitions acquisitions, byte[] record) {
+        if (isExceededBy(acquisitions, record)) {
             throw new RequestException(Failure.newBuilder()
                     .setCode(FailureCode.FENCED)
                     .setMessage("the command deletes a lock that was acquired after max_acquisition_revision="
                             + maxRevision + " or max_confirmation_number=" + maxConfirmationNumber)
-                    .setLastConfirmationNumber(state.sessions.lastConfirmationNumber)
+                    .setLastConfirmationNumber(acquisitions.getLastConfirmationNumber())
                     .build());
         }
     }

@@ -1,8 +1,9 @@
 package io.viewstamp.statemachine.legacy;
 
 import io.viewstamp.protocol.FeatureLevel;
-import io.viewstamp.statemachine.namespace.HeapSizes;
-import io.viewstamp.statemachine.namespace.NamespaceState;
+import io.viewstamp.statemachine.FeatureLevelSource;
+import io.viewstamp.statemachine.HeapSizes;
+import java.util.function.LongSupplier;
 
 /**
  * Accounts for the state from before feature level 3 as release 0.2.0 did. {@link HeapSizes} charges up to three times as
@@ -15,11 +16,14 @@ public final class HeapDiscount {
     public static final int CLIENT_BYTES = HeapSizes.CLIENT_BYTES - 256;
     public static final int EPHEMERAL_KEY_BYTES = HeapSizes.SESSION_INDEX_BYTES - 80;
 
-    private final NamespaceState state;
+    private final FeatureLevelSource features;
+    private final LongSupplier differenceEstimator;
     private long limitBytes = Long.MAX_VALUE;
 
-    public HeapDiscount(NamespaceState state) {
-        this.state = state;
+    /** Creates a discount whose {@code differenceEstimator} applies the differences above to the whole current state. */
+    public HeapDiscount(FeatureLevelSource features, LongSupplier differenceEstimator) {
+        this.features = features;
+        this.differenceEstimator = differenceEstimator;
     }
 
     /** The parameters are those of {@link HeapSizes#estimateElections}. */
@@ -28,31 +32,23 @@ public final class HeapDiscount {
     }
 
     public long getBytes() {
-        return Math.min(
-                limitBytes,
-                (long) state.sessions.getSessions().size() * SESSION_BYTES
-                        + (long) state.clients.getClientCount() * CLIENT_BYTES
-                        + (long) state.keys.getEphemeralKeyCount() * EPHEMERAL_KEY_BYTES
-                        + computeForElections(
-                                state.elections.getStoredBytes(),
-                                state.elections.getElectionCount(),
-                                state.shardSets.getShardSetCount()));
+        return Math.min(limitBytes, differenceEstimator.getAsLong());
     }
 
     /** Called before each entry, so that all replicas have the same limit. */
     public void updateLimit() {
-        if (limitBytes > 0 && state.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES)) {
+        if (limitBytes > 0 && features.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES)) {
             limitBytes = getBytes();
         }
     }
 
     /** Returns 0 below feature level 3, whose snapshots lack the field. */
     public long captureState() {
-        return state.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES) ? getBytes() : 0;
+        return features.hasFeatureLevel(FeatureLevel.REVISED_HEAP_SIZES) ? getBytes() : 0;
     }
 
-    public void restoreState(long capturedBytes) {
-        limitBytes = getRestoredLimitBytes(state.featureLevel, capturedBytes);
+    public void restoreState(int featureLevel, long capturedBytes) {
+        limitBytes = getRestoredLimitBytes(featureLevel, capturedBytes);
     }
 
     public static long getRestoredLimitBytes(int featureLevel, long capturedBytes) {

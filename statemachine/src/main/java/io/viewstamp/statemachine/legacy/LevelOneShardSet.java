@@ -13,8 +13,8 @@ import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
-import io.viewstamp.statemachine.shards.ShardSet;
 import io.viewstamp.statemachine.shards.ShardSets;
+import io.viewstamp.statemachine.shards.UnmanagedShardSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * change; see {@code LevelOneCompatibilityTest}. A free shard goes to the least loaded member, and the load of a member
  * counts the shards that it owns and has not been asked to release.
  */
-public final class LevelOneShardSet extends ShardSet {
+public final class LevelOneShardSet extends UnmanagedShardSet {
     private static final class Member {
         final Session session;
         final ByteString value;
@@ -98,10 +98,12 @@ public final class LevelOneShardSet extends ShardSet {
         return "";
     }
 
+    @Override
     public List<Session> getSessions() {
         return membersByLoad.stream().map(member -> member.session).toList();
     }
 
+    @Override
     public void addMember(Session session, ByteString value) {
         registerMember(session, value);
         Member member = new Member(session, value);

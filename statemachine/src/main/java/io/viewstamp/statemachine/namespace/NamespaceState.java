@@ -6,12 +6,15 @@ import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.NamespaceInfo;
 import io.viewstamp.protocol.SessionInfo;
 import io.viewstamp.statemachine.FeatureLevelSource;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.clients.ClientTable;
 import io.viewstamp.statemachine.elections.Elections;
 import io.viewstamp.statemachine.format.Settings;
 import io.viewstamp.statemachine.keys.KeyStore;
+import io.viewstamp.statemachine.legacy.Acquisitions;
 import io.viewstamp.statemachine.legacy.HeapDiscount;
+import io.viewstamp.statemachine.legacy.LevelOneShardSet;
 import io.viewstamp.statemachine.legacy.LockKeys;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
@@ -23,11 +26,12 @@ public final class NamespaceState implements FeatureLevelSource {
     public final Effects effects = new Effects();
     public final KeyStore keys = new KeyStore();
     public final SessionTable sessions = new SessionTable();
+    public final Acquisitions acquisitions = new Acquisitions(this, keys, sessions);
     public final ReplayCost replayCost = new ReplayCost();
-    public final Elections elections = new Elections(effects, replayCost);
-    public final ShardSets shardSets = new ShardSets(this, effects, elections);
+    public final Elections elections = new Elections(effects.grants, replayCost);
+    public final ShardSets shardSets = new ShardSets(this, effects.grants, elections, LevelOneShardSet::new);
     public final ClientTable clients = new ClientTable();
-    public final HeapDiscount heapDiscount = new HeapDiscount(this);
+    public final HeapDiscount heapDiscount = new HeapDiscount(this, this::estimateHeapDiscount);
     public NamespaceInfo.Lifecycle lifecycle = NamespaceInfo.Lifecycle.CREATED;
     public Settings settings = Settings.getDefaultInstance();
     public long quotaBytes;
@@ -136,5 +140,24 @@ public final class NamespaceState implements FeatureLevelSource {
                 .setTtlMillis(session.ttlMillis)
                 .setRemainingMillis(remainingMillis)
                 .setRevision(keys.getRevision());
+    }
+
+    public long estimateHeapBytes() {
+        return keys.getHeapBytes()
+                + (long) sessions.getSessions().size() * HeapSizes.SESSION_BYTES
+                + acquisitions.estimateHeapBytes()
+                + HeapSizes.estimateElections(
+                        elections.getStoredBytes(), elections.getElectionCount(), shardSets.getShardSetCount())
+                + (long) clients.getClientCount() * HeapSizes.CLIENT_BYTES
+                + clients.getResultBytes()
+                - heapDiscount.getBytes();
+    }
+
+    private long estimateHeapDiscount() {
+        return (long) sessions.getSessions().size() * HeapDiscount.SESSION_BYTES
+                + (long) clients.getClientCount() * HeapDiscount.CLIENT_BYTES
+                + (long) keys.getEphemeralKeyCount() * HeapDiscount.EPHEMERAL_KEY_BYTES
+                + HeapDiscount.computeForElections(
+                        elections.getStoredBytes(), elections.getElectionCount(), shardSets.getShardSetCount());
     }
 }

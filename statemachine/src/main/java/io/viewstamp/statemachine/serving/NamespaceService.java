@@ -24,7 +24,6 @@ import io.viewstamp.statemachine.keys.KeyRange;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.log.ApplyQueue;
 import io.viewstamp.statemachine.namespace.GrantDelay;
-import io.viewstamp.statemachine.namespace.HeapSizes;
 import io.viewstamp.statemachine.namespace.NamespaceState;
 import io.viewstamp.statemachine.snapshot.NamespaceSnapshot;
 import io.viewstamp.statemachine.snapshot.SnapshotMeter;
@@ -136,8 +135,8 @@ public final class NamespaceService implements GroupService {
         }
         pins.removePinsBefore(state.keys.getCompactRevision());
         state.shardSets.timers.setDeadlines(context);
-        if (state.effects.addedHold != null) {
-            GrantDelay.startTimers(state, state.effects.addedHold, context.getNanoTime());
+        if (state.effects.grants.addedHold != null) {
+            GrantDelay.startTimers(state, state.effects.grants.addedHold, context.getNanoTime());
         }
         return !state.isSuspended();
     }
@@ -273,7 +272,7 @@ public final class NamespaceService implements GroupService {
 
     @Override
     public long getStateBytes() {
-        return HeapSizes.estimateState(state);
+        return state.estimateHeapBytes();
     }
 
     @Override

@@ -25,7 +25,7 @@ final class SessionLister {
             } else if (sizeBytes >= MAX_PAGE_BYTES) {
                 return response.setMore(true);
             } else if (session.generation > request.getAfterGeneration()) {
-                SessionSummary summary = summarizeSession(session);
+                SessionSummary summary = summarizeSession(state, session);
                 sizeBytes += summary.getSerializedSize();
                 response.addSessions(summary);
             }
@@ -33,27 +33,27 @@ final class SessionLister {
         return response;
     }
 
-    private static SessionSummary summarizeSession(Session session) {
+    private static SessionSummary summarizeSession(NamespaceState state, Session session) {
         return SessionSummary.newBuilder()
                 .setSessionId(session.id)
                 .setGeneration(session.generation)
                 .setTtlMillis(session.ttlMillis)
-                .setElectionCount(session.elections.size())
-                .addAllShardSets(session.shardSets.keySet().stream()
+                .setElectionCount(state.elections.getElections(session).size())
+                .addAllShardSets(state.shardSets.getShardSets(session).keySet().stream()
                         .limit(MAX_LISTED_SHARD_SETS)
                         .toList())
-                .setValue(getFirstValue(session))
+                .setValue(getFirstValue(state, session))
                 .build();
     }
 
-    private static ByteString getFirstValue(Session session) {
-        if (!session.shardSets.isEmpty()) {
-            return session.shardSets.firstEntry().getValue().getMemberValue(session);
+    private static ByteString getFirstValue(NamespaceState state, Session session) {
+        if (!state.shardSets.getShardSets(session).isEmpty()) {
+            return state.shardSets.getShardSets(session).firstEntry().getValue().getMemberValue(session);
         }
-        if (session.elections.isEmpty()) {
+        if (state.elections.getElections(session).isEmpty()) {
             return ByteString.EMPTY;
         }
-        Election election = session.elections.firstEntry().getValue();
+        Election election = state.elections.getElections(session).firstEntry().getValue();
         return election.candidates.getOrDefault(session, election.leaderValue);
     }
 }

@@ -92,9 +92,9 @@ final class WriteProcessor implements PrimaryInputs {
         this.state = state;
         this.executor = executor;
         this.applyQueue = applyQueue;
-        this.log = new LogWriter(context, SessionTimers.createFirstEntry(state));
+        this.log = new LogWriter(context, SessionTimers.createFirstEntry(state.sessions, state));
         this.clock = new ServingClock(context, state.sessions.servingClockMillis);
-        this.sessionTimers = new SessionTimers(state, context, clock, log);
+        this.sessionTimers = new SessionTimers(state.sessions, state, context, clock, log);
         this.compactor = new Compactor(state.keys, pins, options, clock, log);
         this.resultEvictor = new ResultEvictor(context, state, clock, log);
         this.timerQueue = new LoggedTimerQueue(context, state.shardSets.timers, log);
@@ -297,7 +297,7 @@ final class WriteProcessor implements PrimaryInputs {
         if (entry.hasEndHoldId()) {
             endingHoldIds.remove(entry.getEndHoldId());
         }
-        sessionTimers.onApplied(entry, state.effects);
+        sessionTimers.onApplied(entry, state.effects.openedSession, state.effects.endedSessions);
         ClientRequest request = submission.request();
         Caller caller = submission.caller();
         if (request != null && caller != null) {

@@ -6,10 +6,8 @@ import io.viewstamp.protocol.OpenSessionRequest;
 import io.viewstamp.protocol.SessionRef;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.format.LateSessions;
-import io.viewstamp.statemachine.format.RecentKeyNumbersState;
 import io.viewstamp.statemachine.format.SessionState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
-import io.viewstamp.statemachine.legacy.RecentKeyNumbers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -35,15 +33,6 @@ public final class SessionTable {
 
     /** From feature level 3: the longest TTL of any session that has acquired a lock, also if it has ended. */
     public long maxLockTtlMillis;
-
-    /** From feature level 3: the highest {@link Session#confirmationNumber} so far. */
-    public long lastConfirmationNumber;
-
-    /** From feature level 3: by key, the last {@link Session#confirmationNumber} that a put of it has taken. */
-    public final RecentKeyNumbers keyConfirmationNumbers = new RecentKeyNumbers();
-
-    /** From feature level 3: by key, the last revision at which a put made it persistent. */
-    public final RecentKeyNumbers detachmentRevisions = new RecentKeyNumbers();
 
     /** The open sessions that {@code GrantDelay.recordEarlierLocks} has found. */
     public final LongSet earlierLockSessionIds = new LongOpenHashSet(0);
@@ -171,24 +160,13 @@ public final class SessionTable {
         Arrays.setAll(idleSinceMillis, index -> captured[index].idleSinceMillis);
         long[] reacquisitionRevisions = new long[captured.length];
         Arrays.setAll(reacquisitionRevisions, index -> captured[index].reacquisitionRevision);
-        long capturedConfirmationNumber = lastConfirmationNumber;
         long[] confirmationNumbers = new long[captured.length];
         Arrays.setAll(confirmationNumbers, index -> captured[index].confirmationNumber);
         long[] confirmedKeyBits = new long[captured.length];
         Arrays.setAll(confirmedKeyBits, index -> captured[index].confirmedKeyBits);
-        RecentKeyNumbersState confirmations = keyConfirmationNumbers.captureState();
-        RecentKeyNumbersState detachments = detachmentRevisions.captureState();
         return header -> {
-            // Snapshots below feature level 3 must lack both fields.
-            if (confirmations.getNumbersCount() > 0) {
-                header.setConfirmationNumbers(confirmations);
-            }
-            if (detachments.getNumbersCount() > 0) {
-                header.setDetachmentRevisions(detachments);
-            }
             header.setNextSessionId(capturedNextId)
                     .setMaxLockTtlMillis(capturedLockTtlMillis)
-                    .setLastConfirmationNumber(capturedConfirmationNumber)
                     .setServingClockMillis(capturedClockMillis)
                     .setLateMarksIncomplete(capturedIncomplete);
             for (int index = 0; index < captured.length; index++) {
@@ -208,9 +186,6 @@ public final class SessionTable {
     public void restoreState(SnapshotHeader header) {
         nextSessionId = header.getNextSessionId();
         maxLockTtlMillis = header.getMaxLockTtlMillis();
-        lastConfirmationNumber = header.getLastConfirmationNumber();
-        keyConfirmationNumbers.restoreState(header.getConfirmationNumbers());
-        detachmentRevisions.restoreState(header.getDetachmentRevisions());
         areLateMarksIncomplete = header.getLateMarksIncomplete();
         servingClockMillis = header.getServingClockMillis();
         for (SessionState state : header.getSessionsList()) {

@@ -3,14 +3,13 @@ package io.viewstamp.statemachine.sessions;
 import io.viewstamp.protocol.Empty;
 import io.viewstamp.protocol.FeatureLevel;
 import io.viewstamp.protocol.SessionRef;
+import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.ServiceContext;
 import io.viewstamp.statemachine.format.LateSessions;
 import io.viewstamp.statemachine.format.LogEntry;
 import io.viewstamp.statemachine.format.SessionList;
 import io.viewstamp.statemachine.log.LogWriter;
 import io.viewstamp.statemachine.log.ServingClock;
-import io.viewstamp.statemachine.namespace.Effects;
-import io.viewstamp.statemachine.namespace.NamespaceState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,14 +86,19 @@ public final class SessionTimers {
     private long shortestTtlMillis = Long.MAX_VALUE;
     private long nextClockEntryElapsedMillis = MIN_CLOCK_ENTRY_INTERVAL_MILLIS;
 
-    public SessionTimers(NamespaceState state, ServiceContext context, ServingClock clock, LogWriter log) {
+    public SessionTimers(
+            SessionTable sessions,
+            FeatureLevelSource features,
+            ServiceContext context,
+            ServingClock clock,
+            LogWriter log) {
         this.context = context;
-        this.sessions = state.sessions;
+        this.sessions = sessions;
         this.clock = clock;
         this.log = log;
         this.startMillis = clock.getMillis();
         this.postponement = new PostponementTimer(context.getNanoTime(), startMillis);
-        LogEntry firstEntry = createFirstEntry(state);
+        LogEntry firstEntry = createFirstEntry(sessions, features);
         this.isMarkPending = firstEntry != null && firstEntry.hasMarkSessionsIdle();
         for (Session session : sessions.getSessions()) {
             addTimer(session, session.isIdle() ? session.idleSinceMillis : startMillis);
@@ -105,18 +109,18 @@ public final class SessionTimers {
                 : startMillis
                         + Math.min(shortestTtlMillis, MAX_OUTAGE_GRACE_MILLIS)
                         + Math.min(outageMillis, MAX_OUTAGE_GRACE_MILLIS);
-        if (state.hasFeatureLevel(FeatureLevel.LATE_SESSION_MARKS)
+        if (features.hasFeatureLevel(FeatureLevel.LATE_SESSION_MARKS)
                 && (firstEntry != null || sessions.areLateMarksIncomplete)) {
             uncheckedTimers = new ArrayDeque<>(queue);
         }
     }
 
     /** Returns the entry with which a new primary must begin, if any. */
-    public static @Nullable LogEntry createFirstEntry(NamespaceState state) {
-        if (state.sessions.getSessions().isEmpty()) {
+    public static @Nullable LogEntry createFirstEntry(SessionTable sessions, FeatureLevelSource features) {
+        if (sessions.getSessions().isEmpty()) {
             return null;
         }
-        return state.hasFeatureLevel(FeatureLevel.LATE_SESSION_MARKS) && !state.sessions.areLateMarksIncomplete
+        return features.hasFeatureLevel(FeatureLevel.LATE_SESSION_MARKS) && !sessions.areLateMarksIncomplete
                 ? LogEntry.newBuilder()
                         .setMarkLateSessions(LateSessions.getDefaultInstance())
                         .build()
@@ -180,17 +184,17 @@ public final class SessionTimers {
         return Math.clamp(timers.get(session.id).deadlineMillis - clock.getMillis(), 0, session.ttlMillis);
     }
 
-    public void onApplied(LogEntry entry, Effects effects) {
+    public void onApplied(LogEntry entry, @Nullable Session openedSession, List<Session> endedSessions) {
         isMarkPending &= !entry.hasMarkSessionsIdle();
         for (SessionRef reference : entry.getMarkLateSessions().getSessionsList()) {
             if (sessions.findSession(reference) != null) {
                 timers.get(reference.getSessionId()).isMarkPending = false;
             }
         }
-        if (effects.openedSession != null) {
-            addTimer(effects.openedSession, clock.getMillis());
+        if (openedSession != null) {
+            addTimer(openedSession, clock.getMillis());
         }
-        for (Session session : effects.endedSessions) {
+        for (Session session : endedSessions) {
             Timer timer = timers.remove(session.id);
             if (timer.isExpiring) {
                 expiringCount--;

@@ -14,7 +14,6 @@ import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.format.MemberSettings;
 import io.viewstamp.statemachine.format.ShardSetState;
-import io.viewstamp.statemachine.legacy.LevelOneShardSet;
 import io.viewstamp.statemachine.log.LoggedTimers;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
@@ -61,7 +60,7 @@ public final class ManagedShardSet extends ShardSet {
     }
 
     /** Takes over the elections and members of {@code source}, and assigns each kept shard to its owner. */
-    static ManagedShardSet convert(LevelOneShardSet source) {
+    static ManagedShardSet convert(UnmanagedShardSet source) {
         ManagedShardSet shardSet = new ManagedShardSet(source.name, 0, source.table);
         shardSet.elections.addAll(source.elections);
         shardSet.assignment.resize(source.getShardCount());
@@ -290,7 +289,7 @@ public final class ManagedShardSet extends ShardSet {
             throw newReplacedException(successor, "session_id=" + predecessor.session.id);
         }
         predecessor.isReplaced = true;
-        table.effects.replacedSession = predecessor.session;
+        table.changes.replacedSession = predecessor.session;
     }
 
     private RequestException newReplacedException(MemberSettings refused, String laterProcess) {

@@ -44,7 +44,7 @@ final class ShardHandoffs {
     }
 
     void markOwnedShards(ShardMember member) {
-        member.session.getOwnedShards(shardSet).forEach(election -> markShard(election.shardIndex));
+        shardSet.getOwnedShards(member.session).forEach(election -> markShard(election.shardIndex));
     }
 
     void markUnsettledShards(Worker worker) {

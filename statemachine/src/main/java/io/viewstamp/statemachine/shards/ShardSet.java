@@ -2,11 +2,11 @@ package io.viewstamp.statemachine.shards;
 
 import com.google.protobuf.ByteString;
 import io.viewstamp.protocol.JoinShardSetRequest;
-import io.viewstamp.protocol.ShardResignReason;
 import io.viewstamp.protocol.ShardSetInfo;
 import io.viewstamp.protocol.ShardSetSummary;
 import io.viewstamp.statemachine.elections.Election;
 import io.viewstamp.statemachine.elections.ElectionBudget;
+import io.viewstamp.statemachine.elections.ElectionGroup;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.sessions.Session;
 import io.viewstamp.statemachine.sessions.SessionTable;
@@ -15,10 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What shard sets of all feature levels share: one election per shard, and the accounting of their heap. */
-public abstract class ShardSet {
+public abstract sealed class ShardSet implements ElectionGroup permits UnmanagedShardSet, ManagedShardSet {
     public final String name;
     public final ShardSets table;
 
@@ -41,7 +40,7 @@ public abstract class ShardSet {
     /** Returns true if the set holds nothing but the memory of former workers, and may be dropped. */
     public abstract boolean isIdle();
 
-    /** Returns true if a join with another count, or a campaign for the name of a shard, drops the set. */
+    @Override
     public boolean isReplaceable() {
         return isIdle();
     }
@@ -51,17 +50,10 @@ public abstract class ShardSet {
 
     public abstract boolean isUnused();
 
-    public abstract ByteString getMemberValue(Session session);
-
     public abstract String getInstanceId(Session session);
 
     /** Removes a member whose grants have ended. */
     public abstract void removeMember(Session session, boolean isExpired);
-
-    /** Ends the grant of {@code election}; {@code reason} is null if the owner's membership ends too. */
-    public abstract void endGrant(Election election, @Nullable ShardResignReason reason);
-
-    public abstract void onHoldEnded(Election election);
 
     public abstract void onGrantsResumed();
 
@@ -77,7 +69,7 @@ public abstract class ShardSet {
 
     public abstract void restoreState(ShardSetState state, SessionTable sessions) throws IOException;
 
-    /** Frees the names and the heap of a set that is idle. */
+    @Override
     public void drop() {
         table.removeShardSet(this);
         while (!elections.isEmpty()) {
@@ -85,6 +77,19 @@ public abstract class ShardSet {
         }
     }
 
+    @Override
+    public final String getName() {
+        return name;
+    }
+
+    final List<Election> getOwnedShards(Session session) {
+        // The character 0 follows the slash.
+        return table.elections.getElections(session).subMap(name + "/", name + "0").values().stream()
+                .filter(election -> equals(election.shardSet))
+                .toList();
+    }
+
+    @Override
     public final void markDirty() {
         table.markDirty(this);
     }
@@ -113,12 +118,12 @@ public abstract class ShardSet {
     }
 
     public final void registerMember(Session session, ByteString value) {
-        session.addShardSet(this);
+        table.shardSetsBySession.addValue(session, name, this);
         accountForValue(value, 1);
     }
 
     public final void unregisterMember(Session session, ByteString value) {
-        session.shardSets.remove(name);
+        table.shardSetsBySession.removeValue(session, name);
         accountForValue(value, -1);
     }
 

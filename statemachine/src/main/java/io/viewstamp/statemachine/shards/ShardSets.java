@@ -11,17 +11,18 @@ import io.viewstamp.statemachine.FeatureLevelSource;
 import io.viewstamp.statemachine.RequestException;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.elections.Elections;
+import io.viewstamp.statemachine.elections.GrantChanges;
 import io.viewstamp.statemachine.format.ShardSetState;
 import io.viewstamp.statemachine.format.SnapshotHeader;
-import io.viewstamp.statemachine.legacy.LevelOneShardSet;
 import io.viewstamp.statemachine.log.LoggedTimers;
-import io.viewstamp.statemachine.namespace.Effects;
 import io.viewstamp.statemachine.sessions.Incarnations;
 import io.viewstamp.statemachine.sessions.Session;
+import io.viewstamp.statemachine.sessions.SessionIndex;
 import io.viewstamp.statemachine.sessions.SessionTable;
 import io.viewstamp.statemachine.work.ReplayCost;
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,24 +32,32 @@ import org.jspecify.annotations.Nullable;
 /** The shard sets of a namespace: their creation and removal, and what they have in common. */
 public final class ShardSets {
     private final FeatureLevelSource features;
-    final Effects effects;
+    final GrantChanges changes;
     public final Elections elections;
     final ElectionBudget budget;
     final ReplayCost replayCost;
     public final LoggedTimers timers = new LoggedTimers(this::needsTimerProgress);
     final WorkerLoads workerLoads = new WorkerLoads();
-    public final Incarnations incarnations = new Incarnations();
+    public final Incarnations incarnations;
 
     private final TreeMap<String, ShardSet> shardSets = new TreeMap<>();
 
     /** By name, because the assignment of one set depends on those of the others. */
     private final TreeMap<String, ShardSet> dirtyShardSets = new TreeMap<>();
 
+    final SessionIndex<ShardSet> shardSetsBySession = new SessionIndex<>();
+    private final UnmanagedShardSet.Factory unmanagedSetFactory;
     private boolean isManaged;
 
-    public ShardSets(FeatureLevelSource features, Effects effects, Elections elections) {
+    public ShardSets(
+            FeatureLevelSource features,
+            GrantChanges changes,
+            Elections elections,
+            UnmanagedShardSet.Factory unmanagedSetFactory) {
+        this.unmanagedSetFactory = unmanagedSetFactory;
         this.features = features;
-        this.effects = effects;
+        this.incarnations = new Incarnations(features);
+        this.changes = changes;
         this.elections = elections;
         this.budget = elections.budget;
         this.replayCost = elections.replayCost;
@@ -56,6 +65,11 @@ public final class ShardSets {
 
     boolean hasFeatureLevel(int level) {
         return features.hasFeatureLevel(level);
+    }
+
+    /** Returns, by name, the sets of which {@code session} is a member. */
+    public NavigableMap<String, ShardSet> getShardSets(Session session) {
+        return shardSetsBySession.getValues(session);
     }
 
     /** Includes the sets that are not visible. */
@@ -133,8 +147,8 @@ public final class ShardSets {
     public void enableManagedSets() {
         isManaged = true;
         for (ShardSet shardSet : List.copyOf(shardSets.values())) {
-            if (shardSet instanceof LevelOneShardSet levelOneSet) {
-                ManagedShardSet converted = ManagedShardSet.convert(levelOneSet);
+            if (shardSet instanceof UnmanagedShardSet unmanagedSet) {
+                ManagedShardSet converted = ManagedShardSet.convert(unmanagedSet);
                 shardSets.put(converted.name, converted);
                 markDirty(converted);
             }
@@ -154,14 +168,13 @@ public final class ShardSets {
         if (shardSet == null || !shardSet.acceptsShardCount(request)) {
             shardSet = replaceShardSet(shardSet, request);
         }
-        if (!session.shardSets.containsKey(shardSet.name)) {
+        if (!getShardSets(session).containsKey(shardSet.name)) {
             budget.checkCapacity(getMemberBytes(request)
                     + shardSet.computeAddedBytes(
                             shardSet.elections.size(), request.getValue().size()));
-            if (shardSet instanceof ManagedShardSet managedSet) {
-                managedSet.join(request, session, opNumber, maxIncarnation, seed);
-            } else {
-                ((LevelOneShardSet) shardSet).addMember(session, request.getValue());
+            switch (shardSet) {
+                case UnmanagedShardSet unmanagedSet -> unmanagedSet.addMember(session, request.getValue());
+                case ManagedShardSet managedSet -> managedSet.join(request, session, opNumber, maxIncarnation, seed);
             }
             markDirty(shardSet);
         }
@@ -195,8 +208,9 @@ public final class ShardSets {
     }
 
     private ShardSet addShardSet(String name, int shardCount) {
-        ShardSet shardSet =
-                isManaged ? new ManagedShardSet(name, shardCount, this) : new LevelOneShardSet(name, shardCount, this);
+        ShardSet shardSet = isManaged
+                ? new ManagedShardSet(name, shardCount, this)
+                : unmanagedSetFactory.createShardSet(name, shardCount, this);
         shardSets.put(name, shardSet);
         return shardSet;
     }
@@ -204,25 +218,25 @@ public final class ShardSets {
     void removeShardSet(ShardSet shardSet) {
         shardSets.remove(shardSet.name);
         dirtyShardSets.remove(shardSet.name);
-        effects.changedShardSets.add(shardSet.name);
+        changes.changedShardSets.add(shardSet.name);
     }
 
     public void startLeaving(String name, Session session) {
-        if (session.shardSets.get(name) instanceof ManagedShardSet shardSet) {
+        if (getShardSets(session).get(name) instanceof ManagedShardSet shardSet) {
             shardSet.startLeaving(shardSet.getMember(session));
             markDirty(shardSet);
         }
     }
 
     public void clearStuckMember(String name, Session session) {
-        if (session.shardSets.get(name) instanceof ManagedShardSet shardSet) {
+        if (getShardSets(session).get(name) instanceof ManagedShardSet shardSet) {
             shardSet.handoffs.clearTimedOutRelease(shardSet.getMember(session));
             markDirty(shardSet);
         }
     }
 
     public void leave(String name, Session session) {
-        ShardSet shardSet = session.shardSets.get(name);
+        ShardSet shardSet = getShardSets(session).get(name);
         if (shardSet != null) {
             removeMember(shardSet, session, false);
         }
@@ -230,11 +244,11 @@ public final class ShardSets {
 
     /** Ends the memberships of a session, with their grants. */
     public void removeSession(Session session, boolean isExpired) {
-        List.copyOf(session.shardSets.values()).forEach(shardSet -> removeMember(shardSet, session, isExpired));
+        List.copyOf(getShardSets(session).values()).forEach(shardSet -> removeMember(shardSet, session, isExpired));
     }
 
     private void removeMember(ShardSet shardSet, Session session, boolean isExpired) {
-        session.getOwnedShards(shardSet).forEach(election -> shardSet.endGrant(election, null));
+        shardSet.getOwnedShards(session).forEach(election -> shardSet.endGrant(election, null));
         shardSet.removeMember(session, isExpired);
         markDirty(shardSet);
     }
@@ -280,7 +294,7 @@ public final class ShardSets {
                 shardSet.drop();
             } else {
                 shardSet.updateGrants(token);
-                effects.changedShardSets.add(shardSet.name);
+                changes.changedShardSets.add(shardSet.name);
             }
         }
     }
@@ -304,7 +318,7 @@ public final class ShardSets {
         for (ByteString encoded : header.getShardSetsList()) {
             ShardSetState state = ShardSetState.parseFrom(encoded);
             addShardSet(state.getName(), state.getShardsCount()).restoreState(state, sessions);
-            effects.clear();
+            changes.clear();
         }
     }
 }

@@ -58,6 +58,7 @@ public final class NamespaceSnapshot implements Snapshot {
                 .setHeapDiscountBytes(state.heapDiscount.captureState());
         headerEncoder = state.sessions
                 .captureState()
+                .andThen(state.acquisitions.captureState())
                 .andThen(state.keys.deletions.captureState())
                 .andThen(state.elections.captureState())
                 .andThen(state.shardSets.captureState());
@@ -193,10 +194,11 @@ public final class NamespaceSnapshot implements Snapshot {
         state.lifecycle = header.getLifecycle();
         state.settings = header.getSettings();
         state.quotaBytes = header.getQuotaBytes();
-        state.heapDiscount.restoreState(header.getHeapDiscountBytes());
+        state.heapDiscount.restoreState(featureLevel, header.getHeapDiscountBytes());
         try {
             state.keys.deletions.restoreState(header);
             state.sessions.restoreState(header);
+            state.acquisitions.restoreState(header);
             state.elections.restoreState(header, state.sessions);
             state.shardSets.restoreState(header, state.sessions);
             state.clients.restoreState(header);

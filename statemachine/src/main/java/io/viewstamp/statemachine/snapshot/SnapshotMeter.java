@@ -1,6 +1,7 @@
 package io.viewstamp.statemachine.snapshot;
 
 import com.google.protobuf.ByteString;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.elections.ElectionBudget;
 import io.viewstamp.statemachine.format.CandidateState;
 import io.viewstamp.statemachine.format.ElectionState;
@@ -11,7 +12,6 @@ import io.viewstamp.statemachine.format.SnapshotHeader;
 import io.viewstamp.statemachine.format.WorkerState;
 import io.viewstamp.statemachine.keys.Records;
 import io.viewstamp.statemachine.legacy.HeapDiscount;
-import io.viewstamp.statemachine.namespace.HeapSizes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -96,7 +96,7 @@ public final class SnapshotMeter {
 
     void addRecord(byte[] record) throws IOException {
         addBytes(
-                HeapSizes.estimateRecord(record),
+                Records.estimateHeapBytes(record),
                 Records.getSessionId(record) == 0 ? 0 : HeapDiscount.EPHEMERAL_KEY_BYTES);
     }
 

@@ -48,11 +48,11 @@ final class ElectionStreams {
     void publishChanges(Effects effects) {
         long revision = state.keys.getRevision();
         Map<Long, GrantsUpdate.Builder> updates = new LinkedHashMap<>();
-        Session replacedSession = effects.replacedSession;
+        Session replacedSession = effects.grants.replacedSession;
         if (replacedSession != null) {
             updates.put(replacedSession.id, listReplacedMemberships(replacedSession));
         }
-        for (Election election : effects.changedElections) {
+        for (Election election : effects.grants.changedElections) {
             for (LeaderStream stream : leaderStreams.getStreams(election.name)) {
                 if (stream.checkReady()) {
                     stream.sendLeader();
@@ -78,7 +78,7 @@ final class ElectionStreams {
 
     private GrantsUpdate.Builder listReplacedMemberships(Session session) {
         GrantsUpdate.Builder update = GrantsUpdate.newBuilder().setRevision(state.keys.getRevision());
-        for (ShardSet shardSet : session.shardSets.values()) {
+        for (ShardSet shardSet : state.shardSets.getShardSets(session).values()) {
             if (shardSet instanceof ManagedShardSet managedSet && managedSet.getMember(session).isReplaced) {
                 update.addReplacedMemberships(ReplacedMembership.newBuilder()
                         .setShardSet(shardSet.name)
@@ -156,7 +156,7 @@ final class ElectionStreams {
             GrantsUpdate.Builder update = listReplacedMemberships(session);
             hasMissedChange &= !nextElection.isEmpty();
             Iterable<Election> remaining =
-                    session.elections.tailMap(nextElection).values();
+                    state.elections.getElections(session).tailMap(nextElection).values();
             nextElection = "";
             int pageBytes = 0;
             for (Election election : remaining) {

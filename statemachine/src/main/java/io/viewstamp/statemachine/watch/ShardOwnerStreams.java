@@ -29,11 +29,11 @@ final class ShardOwnerStreams {
     }
 
     void publishChanges(Effects effects) {
-        for (Election shard : effects.shardsWithNewOwner) {
-            streams.getStreams(requireNonNull(shard.shardSet).name)
+        for (Election shard : effects.grants.shardsWithNewOwner) {
+            streams.getStreams(requireNonNull(shard.shardSet).getName())
                     .forEach(stream -> stream.unreportedShards.set(shard.shardIndex));
         }
-        for (String name : effects.changedShardSets) {
+        for (String name : effects.grants.changedShardSets) {
             streams.getStreams(name).forEach(OwnerStream::sendWhileReady);
         }
     }

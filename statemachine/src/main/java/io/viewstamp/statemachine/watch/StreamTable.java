@@ -265,10 +265,10 @@ public final class StreamTable {
             failAllStreams(NamespaceState.newSealedException().getFailure());
             return;
         }
-        if (!effects.changedElections.isEmpty() || effects.replacedSession != null) {
+        if (!effects.grants.changedElections.isEmpty() || effects.grants.replacedSession != null) {
             electionStreams.publishChanges(effects);
         }
-        if (!effects.changedShardSets.isEmpty()) {
+        if (!effects.grants.changedShardSets.isEmpty()) {
             ownerStreams.publishChanges(effects);
         }
         for (Session session : effects.endedSessions) {

@@ -118,7 +118,8 @@ class LevelTwoCompatibilityTest {
                     applyEntry(entry);
                 }
                 default ->
-                    List.copyOf(session.elections.values()).forEach(election -> releaseAtRandom(session, election));
+                    List.copyOf(state.elections.getElections(session).values())
+                            .forEach(election -> releaseAtRandom(session, election));
             }
         }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.Command;
 import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.NamespaceOptions;
 import io.viewstamp.statemachine.Requests;
 import io.viewstamp.statemachine.Snapshot;

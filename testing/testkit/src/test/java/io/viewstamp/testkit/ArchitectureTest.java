@@ -11,6 +11,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.viewstamp.client.ClientBuilder;
+import io.viewstamp.statemachine.keys.KeyStore;
+import io.viewstamp.statemachine.legacy.LockKeys;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -97,7 +99,7 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .ignoreDependency(equivalentTo(ClientBuilder.class), alwaysTrue())
-                .ignoreDependency(resideInAPackage("io.viewstamp.statemachine.."), alwaysTrue())
+                .ignoreDependency(equivalentTo(KeyStore.class), equivalentTo(LockKeys.class))
                 .check(CLASSES);
     }
 }

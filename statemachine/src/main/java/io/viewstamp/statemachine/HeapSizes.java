@@ -1,6 +1,4 @@
-package io.viewstamp.statemachine.namespace;
-
-import io.viewstamp.statemachine.keys.Records;
+package io.viewstamp.statemachine;
 
 /** Estimates the heap of replicated state. No execution depends on these figures, so a release may change them. */
 public final class HeapSizes {
@@ -36,27 +34,9 @@ public final class HeapSizes {
 
     private HeapSizes() {}
 
-    public static long estimateState(NamespaceState state) {
-        return state.keys.getHeapBytes()
-                + (long) state.sessions.getSessions().size() * SESSION_BYTES
-                + (long) state.sessions.keyConfirmationNumbers.getEntryCount() * RECENT_KEY_BYTES
-                + (long) state.sessions.detachmentRevisions.getEntryCount() * RECENT_KEY_BYTES
-                + estimateElections(
-                        state.elections.getStoredBytes(),
-                        state.elections.getElectionCount(),
-                        state.shardSets.getShardSetCount())
-                + (long) state.clients.getClientCount() * CLIENT_BYTES
-                + state.clients.getResultBytes()
-                - state.heapDiscount.getBytes();
-    }
-
     /** Estimates the heap of elections that the {@code ElectionBudget} counts as {@code budgetBytes}. */
     public static long estimateElections(long budgetBytes, long electionCount, long shardSetCount) {
         return budgetBytes * ELECTION_BUDGET_FACTOR + electionCount * ELECTION_BYTES + shardSetCount * SHARD_SET_BYTES;
-    }
-
-    public static int estimateRecord(byte[] record) {
-        return estimateRecord(record.length, Records.getSessionId(record) != 0);
     }
 
     public static int estimateRecord(int length, boolean ephemeral) {
