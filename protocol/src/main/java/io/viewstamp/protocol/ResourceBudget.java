@@ -61,7 +61,7 @@ public final class ResourceBudget {
     }
 
     /** Returns true if more than three quarters are used, so that holders without progress should be evicted. */
-    public boolean isScarce() {
+    public boolean isAboveHighWatermark() {
         return getUsed() > limit - limit / 4;
     }
 

@@ -10,19 +10,19 @@ import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.frontend.ClientConnection;
 import io.viewstamp.server.frontend.ClientRates;
 import io.viewstamp.server.frontend.ClientRegistry;
-import io.viewstamp.server.frontend.ClientSession;
 import io.viewstamp.server.frontend.GetDispatcher;
 import io.viewstamp.server.frontend.StalledLoopMonitor;
-import io.viewstamp.server.hosting.DurabilityQueue;
 import io.viewstamp.server.hosting.HostingContext;
 import io.viewstamp.server.hosting.LocalDataPlane;
-import io.viewstamp.server.hosting.RenewalBacklog;
 import io.viewstamp.server.hosting.ReplicaLoop;
-import io.viewstamp.server.hosting.RouteTable;
+import io.viewstamp.server.replica.DurabilityQueue;
 import io.viewstamp.server.runtime.Network;
 import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.serving.RenewalBacklog;
+import io.viewstamp.server.serving.RouteTable;
 import io.viewstamp.server.transport.ChannelListener;
 import io.viewstamp.server.transport.FramedChannel;
 import io.viewstamp.server.transport.Loop;
@@ -309,7 +309,7 @@ public final class NodeInstance {
         @Override
         public ChannelListener onClientConnected(
                 FramedChannel channel, Principal principal, long reportedClusterId, int featureLevel) {
-            ClientSession session = new ClientSession(
+            ClientConnection session = new ClientConnection(
                     channel,
                     principal,
                     reportedClusterId,

@@ -30,4 +30,9 @@ public final class Failures {
     public static Response createOverloaded(long requestId, String message) {
         return createFailure(requestId, FailureCode.OVERLOADED, message);
     }
+
+    public static Response createRedirect(long requestId, String nodeName, long groupId, @Nullable Route route) {
+        String message = "node " + nodeName + " is not the serving primary of group " + groupId;
+        return createFailure(requestId, FailureCode.NOT_PRIMARY, message, route);
+    }
 }

@@ -26,8 +26,8 @@ public final class MemberCapacity {
     static final long DELETION_ALLOWANCE_BYTES = 256 * 1024;
 
     private final boolean isLocal;
-    private final WriteWindow window = new WriteWindow();
-    private final WriteWindow allowance = new WriteWindow();
+    private final TokenBucket window = new TokenBucket();
+    private final TokenBucket allowance = new TokenBucket();
     private final Map<DeletionStep, Long> deletionBytesByStep = new EnumMap<>(DeletionStep.class);
     private volatile CapacityReport report = UNLIMITED;
     private volatile boolean reachable = true;

@@ -12,13 +12,13 @@ public final class ClientRates {
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_CLIENT_COUNT = 10;
 
-    private record Sample(ClientSession client, long requestCount) {}
+    private record Sample(ClientConnection client, long requestCount) {}
 
     private final Loop loop;
-    private final Supplier<List<ClientSession>> clients;
+    private final Supplier<List<ClientConnection>> clients;
     private List<ClientRate> busiestClients = List.of();
 
-    public ClientRates(Loop loop, Supplier<List<ClientSession>> clients) {
+    public ClientRates(Loop loop, Supplier<List<ClientConnection>> clients) {
         this.loop = loop;
         this.clients = clients;
     }

@@ -8,17 +8,17 @@ import java.util.Set;
 
 /** The open client connections of a node. Thread-safe. */
 public final class ClientRegistry {
-    private final Set<ClientSession> clients = new LinkedHashSet<>();
+    private final Set<ClientConnection> clients = new LinkedHashSet<>();
 
-    public synchronized void addClient(ClientSession client) {
+    public synchronized void addClient(ClientConnection client) {
         clients.add(client);
     }
 
-    public synchronized void removeClient(ClientSession client) {
+    public synchronized void removeClient(ClientConnection client) {
         clients.remove(client);
     }
 
-    public synchronized List<ClientSession> listClients() {
+    public synchronized List<ClientConnection> listClients() {
         return List.copyOf(clients);
     }
 

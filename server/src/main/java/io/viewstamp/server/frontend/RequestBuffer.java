@@ -79,7 +79,7 @@ final class RequestBuffer {
         if (frameBytes == 0) {
             return;
         }
-        if (budget.isScarce()
+        if (budget.isAboveHighWatermark()
                 && channel.getLoop().getNanoTime() - frameStartNanos >= ResponseBuffer.STALL_TIMEOUT_NANOS) {
             channel.abort("the client does not complete its request, and " + budget.describeRefusal());
         } else {

@@ -175,10 +175,10 @@ final class ResponseBuffer {
         // Events and the results of writes cannot be refused, so only this bounds their sum.
         boolean overdrawn = heapBudget.getUsed() > 2 * heapBudget.getLimit()
                 && !channel.getConnection().isWritable();
-        if (!backlog.isEmpty() && (overdrawn || (stalled && heapBudget.isScarce()))) {
+        if (!backlog.isEmpty() && (overdrawn || (stalled && heapBudget.isAboveHighWatermark()))) {
             return heapBudget;
         }
-        return stalled && sendBudget.isScarce() ? sendBudget : null;
+        return stalled && sendBudget.isAboveHighWatermark() ? sendBudget : null;
     }
 
     private void reduceCharge(long remainingBytes) {

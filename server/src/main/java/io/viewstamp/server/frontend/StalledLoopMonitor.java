@@ -17,11 +17,11 @@ public final class StalledLoopMonitor {
 
     private final Loop controlLoop;
     private final Loop monitoredLoop;
-    private final Supplier<List<ClientSession>> clients;
+    private final Supplier<List<ClientConnection>> clients;
     private long observedTaskCount;
     private int checksWithoutProgress;
 
-    public StalledLoopMonitor(Loop controlLoop, Loop monitoredLoop, Supplier<List<ClientSession>> clients) {
+    public StalledLoopMonitor(Loop controlLoop, Loop monitoredLoop, Supplier<List<ClientConnection>> clients) {
         this.controlLoop = controlLoop;
         this.monitoredLoop = monitoredLoop;
         this.clients = clients;

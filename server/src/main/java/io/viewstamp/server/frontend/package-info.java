@@ -1,5 +1,5 @@
 /**
- * Client connections, entered through {@link io.viewstamp.server.frontend.ClientSession}: decoding, authorization, and
+ * Client connections, entered through {@link io.viewstamp.server.frontend.ClientConnection}: decoding, authorization, and
  * the budgets of request and response buffers. Every connection belongs to the loop that accepted it.
  */
 @NullMarked

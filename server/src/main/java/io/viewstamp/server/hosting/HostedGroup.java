@@ -15,8 +15,21 @@ import io.viewstamp.replication.ReplicaStorage;
 import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.replication.ViewstampedReplica;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.capacity.BudgetHost;
+import io.viewstamp.server.capacity.GroupBudget;
+import io.viewstamp.server.capacity.GroupCapacity;
+import io.viewstamp.server.capacity.HistoryBudget;
+import io.viewstamp.server.capacity.MemberReports;
+import io.viewstamp.server.replica.GroupCheckpoints;
+import io.viewstamp.server.replica.GroupLog;
+import io.viewstamp.server.replica.HostedState;
+import io.viewstamp.server.replica.PeerLevels;
+import io.viewstamp.server.replica.ServiceFactory;
+import io.viewstamp.server.replica.StatusLog;
+import io.viewstamp.server.serving.GroupRequests;
+import io.viewstamp.server.serving.MemberChannel;
+import io.viewstamp.server.serving.ServingReplica;
 import io.viewstamp.server.transport.Loop;
-import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.Caller;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.codec.ClientRequest;
@@ -38,17 +51,20 @@ import org.slf4j.LoggerFactory;
  * Connects one replica to its service, storage and peers. Every call into the replica or the service passes through
  * this class, so an exception from either discards both, and they are rebuilt from the durable state.
  */
-final class HostedGroup implements ReplicaHost {
+final class HostedGroup implements ReplicaHost, ServiceHost, ServingReplica, BudgetHost {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
 
     private final long groupId;
-    private final ReplicaLoop replicaLoop;
+    private final GroupOwner owner;
+    private final PeerHealth peers;
+    private final HistoryBudget historyBudget;
     private final Loop loop;
     private final HostingContext context;
     private final GroupStorage storage;
     private final GroupLog log;
     private final GroupBudget budget;
-    private final GroupCapacity capacity;
+    private final MemberReports members;
+    private final GroupServiceContext serviceContext;
     private final GroupCheckpoints checkpoints;
     private final HostedState state;
     private final GroupRequests requests;
@@ -69,53 +85,52 @@ final class HostedGroup implements ReplicaHost {
     private boolean flushDeferred;
     private boolean deleted;
 
-    HostedGroup(long groupId, ReplicaLoop replicaLoop) {
+    HostedGroup(long groupId, GroupOwner owner, HostingContext context, LoopResources resources) {
         this.groupId = groupId;
-        this.replicaLoop = replicaLoop;
-        this.loop = replicaLoop.getLoop();
-        this.context = replicaLoop.getContext();
+        this.owner = owner;
+        this.loop = owner.getLoop();
+        this.context = context;
+        this.peers = resources.peers();
+        this.historyBudget = resources.historyBudget();
         this.storage = context.storage().openGroup(groupId, loop);
-        this.log = new GroupLog(storage, replicaLoop.getDurability(), this::onDurable);
-        this.budget = new GroupBudget(groupId, this, context.ledger());
-        this.capacity = new GroupCapacity(this, context.ledger());
-        this.checkpoints = new GroupCheckpoints(this, replicaLoop, storage, log);
-        this.state = new HostedState(this, replicaLoop, storage);
-        this.requests = new GroupRequests(this, replicaLoop);
+        this.log = new GroupLog(storage, resources.durability(), this::onDurable);
         this.statusLog = new StatusLog(context.nodeName(), groupId);
         this.peerLevels = new PeerLevels(context.transport()::getFeatureLevel);
+        this.members = new MemberReports(context.nodeName(), context.ledger(), this::getReplica);
+        this.budget = new GroupBudget(groupId, loop, context.ledger(), historyBudget, members, this);
+        GroupCapacity capacity = new GroupCapacity(loop, context.ledger(), members, budget);
+        this.serviceContext = new GroupServiceContext(this, loop, context, budget, capacity, peerLevels);
+        ServiceFactory services =
+                new ServiceFactory(serviceContext, context.options().namespace());
+        this.state = new HostedState(this, loop, storage, context.blockingExecutor(), budget, services);
+        this.checkpoints = new GroupCheckpoints(this, resources.checkpoints(), storage, log, state, budget, members);
+        this.requests = new GroupRequests(
+                this,
+                owner,
+                new MemberChannel(context.transport(), loop, groupId),
+                capacity,
+                context.budget().getBuffers(),
+                context.renewalBacklog(),
+                context.options());
     }
 
-    long getGroupId() {
+    @Override
+    public long getGroupId() {
         return groupId;
-    }
-
-    Loop getLoop() {
-        return loop;
     }
 
     GroupRequests getRequests() {
         return requests;
     }
 
-    HostedState getState() {
+    @Override
+    public HostedState getState() {
         return state;
     }
 
-    /** For the service, whose calls are already guarded. */
-    Replica getReplica() {
+    @Override
+    public Replica getReplica() {
         return Objects.requireNonNull(replica);
-    }
-
-    PeerLevels getPeerLevels() {
-        return peerLevels;
-    }
-
-    GroupBudget getBudget() {
-        return budget;
-    }
-
-    GroupCapacity getCapacity() {
-        return capacity;
     }
 
     GroupLog getLog() {
@@ -187,8 +202,8 @@ final class HostedGroup implements ReplicaHost {
         }
     }
 
-    /** Stops the replica, and later rebuilds it from its durable state. */
-    void fail(Throwable cause) {
+    @Override
+    public void fail(Throwable cause) {
         long delayNanos = rebuildBackoff.getNextDelayNanos(loop.getNanoTime());
         LOG.error(
                 "The replica of group {} on {} failed, and is rebuilt from its durable state in {} ms",
@@ -229,26 +244,29 @@ final class HostedGroup implements ReplicaHost {
         }
         if (stored == null) {
             delete();
-            replicaLoop.removeGroup(groupId);
+            owner.removeGroup(groupId);
         } else {
             restart(stored);
         }
     }
 
-    boolean hasLostState() {
+    @Override
+    public boolean hasLostState() {
         return report != null && report.stateLost();
     }
 
-    boolean isRecovering() {
+    @Override
+    public boolean isRecovering() {
         return report != null && report.status() == ReplicaStatus.RECOVERING;
     }
 
-    boolean isRunning() {
+    @Override
+    public boolean isRunning() {
         return replica != null;
     }
 
-    /** Runs {@code action} unless the replica is stopped. Never called from within the replica or the service. */
-    void callReplica(Consumer<Replica> action) {
+    @Override
+    public void callReplica(Consumer<Replica> action) {
         if (replica == null) {
             return;
         }
@@ -259,19 +277,15 @@ final class HostedGroup implements ReplicaHost {
         }
     }
 
-    /** As {@link #callReplica}, for the service in any status. Requires a loaded state. */
-    void callService(Consumer<GroupService> action) {
-        callReplica(_ -> action.accept(state.getService()));
-    }
-
-    void callLoadedService(Consumer<GroupService> action) {
+    @Override
+    public void callLoadedService(Consumer<GroupService> action) {
         if (!state.isLoading()) {
-            callService(action);
+            callReplica(_ -> action.accept(state.getService()));
         }
     }
 
-    /** Returns a runner for the current replica's storage callbacks, which discards them once that replica is gone. */
-    Consumer<Runnable> createCallbackRunner() {
+    @Override
+    public Consumer<Runnable> createCallbackRunner() {
         int failureCount = rebuildBackoff.getTotalCount();
         return callback -> {
             if (failureCount == rebuildBackoff.getTotalCount()) {
@@ -280,15 +294,15 @@ final class HostedGroup implements ReplicaHost {
         };
     }
 
-    /** The replica has lost its state, and recovers from other members. */
-    void onCheckpointInvalid(long opNumber) {
+    @Override
+    public void onCheckpointInvalid(long opNumber) {
         fail(new IOException("the checkpoint at opNumber=" + opNumber + " is invalid"));
         log.discardState();
         checkpoints.requireImmediateLoading();
     }
 
-    /** Returns false for a write that must wait. */
-    boolean tryHandleRequest(ClientRequest request, Caller caller) {
+    @Override
+    public boolean tryHandleRequest(ClientRequest request, Caller caller) {
         try {
             return state.getService().tryHandle(request, caller);
         } catch (RuntimeException | Error e) {
@@ -303,7 +317,7 @@ final class HostedGroup implements ReplicaHost {
         }
         contacts.add(sender);
         callReplica(running -> {
-            Message admitted = budget.admitMessage(sender, envelope.message());
+            Message admitted = budget.admitMessage(running, checkpoints, sender, envelope.message());
             if (admitted != null) {
                 running.onMessage(
                         sender, new Envelope(envelope.epoch(), envelope.view(), envelope.incarnation(), admitted));
@@ -340,13 +354,7 @@ final class HostedGroup implements ReplicaHost {
     void tick() {
         peerLevels.tick();
         requests.tick();
-        state.getOutageMeter()
-                .tick(
-                        report != null
-                                && report.status() == ReplicaStatus.NORMAL
-                                && !isBetweenPrimaries()
-                                && !state.isRefusingClients(),
-                        loop.getNanoTime());
+        serviceContext.tick(report != null && report.status() == ReplicaStatus.NORMAL && !isBetweenPrimaries());
         callReplica(running -> {
             running.tick();
             updateBudget(running);
@@ -355,7 +363,7 @@ final class HostedGroup implements ReplicaHost {
             }
             state.getService().tick();
             checkpoints.checkpointIfDue(running, state.getService());
-            replicaLoop.getHistoryBudget().addGroup(state.getService().getHistoryBytes());
+            historyBudget.addGroup(state.getService().getHistoryBytes());
         });
         resumeParkedRequests();
     }
@@ -413,7 +421,7 @@ final class HostedGroup implements ReplicaHost {
             requests.onStatusChanged(hosted.report());
             statusLog.logChange(hosted.report(), context.routes().find(groupId));
             context.observer().onReplicaChanged(groupId, hosted.report());
-            replicaLoop.callControlPlane(controlPlane -> controlPlane.onReplicaChanged(hosted));
+            owner.callControlPlane(controlPlane -> controlPlane.onReplicaChanged(hosted));
         }
     }
 
@@ -442,16 +450,18 @@ final class HostedGroup implements ReplicaHost {
                         requests.getRequestCount());
     }
 
-    boolean isServing() {
+    @Override
+    public boolean isServing() {
         return state.isServing();
     }
 
-    boolean isAcceptingWrites() {
-        return replica != null && replica.isAcceptingCommands() && !replicaLoop.isStorageBacklogged();
+    @Override
+    public boolean isAcceptingWrites() {
+        return replica != null && replica.isAcceptingCommands() && !owner.isStorageBacklogged();
     }
 
-    /** Returns true while this member expects to learn of a new primary, which may be itself. */
-    boolean isBetweenPrimaries() {
+    @Override
+    public boolean isBetweenPrimaries() {
         if (isServing() || report == null) {
             return false;
         }
@@ -462,9 +472,8 @@ final class HostedGroup implements ReplicaHost {
         };
     }
 
-    /** Returns the primary if this replica is a backup that can serve clients with its help, or else null. */
-    @Nullable
-    String findPrimaryForForwarding() {
+    @Override
+    public @Nullable String findPrimaryForForwarding() {
         return report != null
                         && report.status() == ReplicaStatus.NORMAL
                         && !state.isLoading()
@@ -474,20 +483,47 @@ final class HostedGroup implements ReplicaHost {
                 : null;
     }
 
-    /** Sends {@code message} to the other reachable members. */
-    void broadcastServingMessage(ServingMessage.Builder message) {
-        if (report != null) {
-            report.configuration().members().stream()
-                    .filter(node -> !node.equals(context.nodeName()) && isReachable(node))
-                    .forEach(node -> sendServingMessage(node, message));
-        }
+    @Override
+    public List<String> listReachablePeers() {
+        return getMembers().stream()
+                .filter(node -> !node.equals(context.nodeName()) && isReachable(node))
+                .toList();
     }
 
-    void sendServingMessage(String node, ServingMessage.Builder message) {
-        context.transport().sendServingMessage(loop, node, groupId, message.build());
+    private List<String> getMembers() {
+        return report == null ? List.of() : report.configuration().members();
     }
 
-    Route getRoute() {
+    @Override
+    public void probePrimary() {
+        callReplica(Replica::probePrimary);
+    }
+
+    @Override
+    public void schedulePrimaryTransfer(String successor) {
+        loop.runInNextIteration(() -> callReplica(running -> running.transferPrimary(successor)));
+    }
+
+    @Override
+    public @Nullable GroupService findService() {
+        return state.findService();
+    }
+
+    @Override
+    public void onStateLoaded() {
+        onStatusChanged();
+        loop.runInNextIteration(owner::startNextLoader);
+    }
+
+    @Override
+    public boolean mayRenewalsBeWaiting() {
+        // After a pause, another task may precede the tick that records it.
+        context.renewalBacklog().recordLoopDelay(owner.getDelayNanos(), loop.getNanoTime());
+        return requests.mayRenewalsBeWaiting();
+    }
+
+    @Override
+    public Route getRoute() {
         return context.routes().getRoute(groupId, report);
     }
 
@@ -534,27 +570,17 @@ final class HostedGroup implements ReplicaHost {
 
     @Override
     public boolean isReachable(String node) {
-        return replicaLoop.isReachable(node) || (hasSlowDisk(node) && !hasFastQuorum());
+        return peers.isReachableInGroup(node, getMembers());
     }
 
     @Override
     public boolean hasSlowDisk(String node) {
-        return replicaLoop.hasSlowDisk(node);
-    }
-
-    /** Without one, every view depends on a slow disk, and a view change only adds syncs. */
-    private boolean hasFastQuorum() {
-        List<String> members =
-                report == null ? List.of() : report.configuration().members();
-        long fastCount = members.stream()
-                .filter(member -> replicaLoop.isReachable(member) && !replicaLoop.hasSlowDisk(member))
-                .count();
-        return fastCount > members.size() / 2;
+        return peers.hasSlowDisk(node);
     }
 
     @Override
     public boolean isImpaired(String node) {
-        return replicaLoop.isImpaired(node);
+        return peers.isImpaired(node);
     }
 
     @Override
@@ -564,7 +590,7 @@ final class HostedGroup implements ReplicaHost {
 
     @Override
     public long getMaxDownloadWindowBytes(String source) {
-        return capacity.getDownloadWindowBytes(source);
+        return members.getDownloadWindowBytes(source);
     }
 
     @Override

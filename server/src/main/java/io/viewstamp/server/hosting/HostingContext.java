@@ -6,6 +6,8 @@ import io.viewstamp.server.api.NodeOptions;
 import io.viewstamp.server.budget.DiskReservations;
 import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.NodeBudget;
+import io.viewstamp.server.serving.RenewalBacklog;
+import io.viewstamp.server.serving.RouteTable;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.storage.Storage;
 import java.util.concurrent.Executor;

@@ -12,7 +12,11 @@ import io.viewstamp.server.api.DataPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
 import io.viewstamp.server.api.LocalGroups.LogDigest;
 import io.viewstamp.server.budget.MemoryLedger;
+import io.viewstamp.server.replica.DurabilityQueue;
+import io.viewstamp.server.replica.LogDigests;
+import io.viewstamp.server.replica.StateCopy;
 import io.viewstamp.server.runtime.NodeRuntime;
+import io.viewstamp.server.serving.LocalCall;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.Transport;
 import io.viewstamp.statemachine.GroupService;
@@ -331,7 +335,7 @@ public final class LocalDataPlane implements DataPlane {
             if (group == null || !group.isRunning() || group.getState().isLoading()) {
                 respond.accept(null);
             } else {
-                StateCopy.start(group, owner.getContext().blockingExecutor(), respond);
+                StateCopy.start(group, group.getState(), owner.getLoop(), context.blockingExecutor(), respond);
             }
         });
     }
@@ -344,7 +348,7 @@ public final class LocalDataPlane implements DataPlane {
             if (group == null || !group.isRunning() || group.getState().isLoading()) {
                 respond.accept(null);
             } else {
-                StateCopy.computeMaxSuccessorDelay(group, respond);
+                StateCopy.computeMaxSuccessorDelay(group, group.getState(), respond);
             }
         });
     }

@@ -3,7 +3,6 @@ package io.viewstamp.server.hosting;
 import io.viewstamp.collections.ChunkPool;
 import io.viewstamp.protocol.FailureCode;
 import io.viewstamp.protocol.Response;
-import io.viewstamp.protocol.Route;
 import io.viewstamp.replication.Envelope;
 import io.viewstamp.replication.StoredReplica;
 import io.viewstamp.server.admission.Failures;
@@ -13,6 +12,12 @@ import io.viewstamp.server.admission.RequestSource;
 import io.viewstamp.server.admission.RouteNotifier;
 import io.viewstamp.server.api.ControlPlane;
 import io.viewstamp.server.api.DataPlane.HostedReplica;
+import io.viewstamp.server.capacity.HistoryBudget;
+import io.viewstamp.server.replica.CheckpointResources;
+import io.viewstamp.server.replica.CheckpointSlots;
+import io.viewstamp.server.replica.DownloadScheduler;
+import io.viewstamp.server.replica.DurabilityQueue;
+import io.viewstamp.server.replica.LoadScheduler;
 import io.viewstamp.server.transport.Loop;
 import io.viewstamp.server.transport.ServingMessage;
 import io.viewstamp.statemachine.GroupService;
@@ -22,7 +27,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,7 +36,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one loop, and what they share: one timer, the admission limit and the checkpoint slots. */
-public final class ReplicaLoop {
+public final class ReplicaLoop implements GroupOwner {
     private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long WATCHDOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_TICK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -46,16 +50,15 @@ public final class ReplicaLoop {
     private final DurabilityQueue durability;
     private final RequestLimit requestLimit;
     private final HistoryBudget historyBudget;
-    private final DownloadScheduler downloads;
+    private final PeerHealth peers = new PeerHealth();
+    private final LoopResources resources;
     private final Long2ObjectMap<HostedGroup> groups = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet deletedGroupIds = new LongOpenHashSet();
     private final LongSet reportedUnknownGroupIds = new LongOpenHashSet();
-    private final Set<String> unreachableNodes = new HashSet<>();
+
     private final RouteNotifier routeNotifier = new RouteNotifier();
     private final StallMeter stallMeter = new StallMeter();
-    private Set<String> impairedNodes = Set.of();
-    private Set<String> slowDiskNodes = Set.of();
-    private int runningCheckpointCount;
+
     private long tickCount;
     private boolean storageBacklogged;
     private boolean reported;
@@ -71,45 +74,46 @@ public final class ReplicaLoop {
         this.context = context;
         this.durability = new DurabilityQueue(loop);
         this.requestLimit = new RequestLimit(context.options().maxOpenRequests());
-        this.downloads = new DownloadScheduler(context.options().bulkBytesPerSecond());
+
         this.historyBudget = new HistoryBudget(
                 context.options().historyBudgetBytes(),
                 loopCount,
                 nodeHistoryBytes,
                 context.options().namespace());
+        CheckpointResources checkpoints = new CheckpointResources(
+                loop,
+                context.storage(),
+                context.ledger(),
+                context.diskReservations(),
+                new CheckpointSlots(context.options().maxConcurrentCheckpoints()),
+                new DownloadScheduler(context.options().bulkBytesPerSecond()),
+                context.options().minCheckpointLogBytes());
+        this.resources = new LoopResources(durability, historyBudget, checkpoints, peers);
         scheduleWatchdog();
     }
 
+    @Override
     public Loop getLoop() {
         return loop;
-    }
-
-    HostingContext getContext() {
-        return context;
     }
 
     public DurabilityQueue getDurability() {
         return durability;
     }
 
-    HistoryBudget getHistoryBudget() {
-        return historyBudget;
-    }
-
-    DownloadScheduler getDownloads() {
-        return downloads;
-    }
-
+    @Override
     public RequestLimit getRequestLimit() {
         return requestLimit;
     }
 
-    RouteNotifier getRouteNotifier() {
+    @Override
+    public RouteNotifier getRouteNotifier() {
         return routeNotifier;
     }
 
     /** Does nothing before the reports for the control plane's start have been taken, as those supersede it. */
-    void callControlPlane(Consumer<ControlPlane> action) {
+    @Override
+    public void callControlPlane(Consumer<ControlPlane> action) {
         if (reported) {
             loop.post(
                     context.transport().getControlLoop(),
@@ -128,7 +132,7 @@ public final class ReplicaLoop {
         if (groups.containsKey(groupId) || deletedGroupIds.contains(groupId)) {
             return null;
         }
-        HostedGroup group = new HostedGroup(groupId, this);
+        HostedGroup group = new HostedGroup(groupId, this, context, resources);
         groups.put(groupId, group);
         if (!ticking) {
             scheduleTick();
@@ -153,7 +157,8 @@ public final class ReplicaLoop {
         }
     }
 
-    void removeGroup(long groupId) {
+    @Override
+    public void removeGroup(long groupId) {
         groups.remove(groupId);
     }
 
@@ -214,8 +219,10 @@ public final class ReplicaLoop {
         groups.values().forEach(group -> group.getRequests().releaseForwardedBuffers());
     }
 
-    void startNextLoader() {
-        LoadScheduler.startNextLoader(groups.values(), context.ledger().isWaitingForLoads());
+    @Override
+    public void startNextLoader() {
+        LoadScheduler.startNextLoader(
+                groups.values(), HostedGroup::getState, context.ledger().isWaitingForLoads());
     }
 
     /** Returns how long this loop has been stalled. Only the control loop may call it. */
@@ -226,13 +233,15 @@ public final class ReplicaLoop {
     }
 
     /** Returns when a request that is read now reached its socket, where it has waited about as long as a timer does. */
+    @Override
     public long estimateArrivalNanos() {
         long nowNanos = loop.getNanoTime();
         return ticking ? Math.min(nextTickNanos, nowNanos - Math.max(0, lastTickDelayNanos)) : nowNanos;
     }
 
     /** Returns how late this loop runs its timers. Callable from any thread. */
-    long getDelayNanos() {
+    @Override
+    public long getDelayNanos() {
         long arrivalNanos = estimateArrivalNanos();
         return loop.getNanoTime() - arrivalNanos;
     }
@@ -242,45 +251,22 @@ public final class ReplicaLoop {
         return ticking && loop.getNanoTime() - nextTickNanos > MAX_TICK_DELAY_NANOS;
     }
 
-    boolean isStorageBacklogged() {
+    @Override
+    public boolean isStorageBacklogged() {
         return storageBacklogged;
     }
 
-    boolean tryStartCheckpoint() {
-        if (runningCheckpointCount >= context.options().maxConcurrentCheckpoints()) {
-            return false;
-        }
-        runningCheckpointCount++;
-        return true;
-    }
-
-    void finishCheckpoint() {
-        runningCheckpointCount--;
-    }
-
-    boolean isReachable(String node) {
-        return !unreachableNodes.contains(node);
-    }
-
-    boolean hasSlowDisk(String node) {
-        return slowDiskNodes.contains(node);
-    }
-
     void setSlowDiskNodes(Set<String> nodes) {
-        slowDiskNodes = nodes;
+        peers.setSlowDiskNodes(nodes);
         groups.values().forEach(HostedGroup::onReachabilityChanged);
     }
 
-    boolean isImpaired(String node) {
-        return impairedNodes.contains(node);
-    }
-
     void setImpairedNodes(Set<String> nodes) {
-        impairedNodes = nodes;
+        peers.setImpairedNodes(nodes);
     }
 
     void setReachable(String node, boolean reachable) {
-        if (reachable ? unreachableNodes.remove(node) : unreachableNodes.add(node)) {
+        if (peers.setReachable(node, reachable)) {
             groups.values().forEach(HostedGroup::onReachabilityChanged);
         }
     }
@@ -306,6 +292,7 @@ public final class ReplicaLoop {
         }
     }
 
+    @Override
     public void onRequest(ClientRequest request, int weight, long arrivalNanos, RequestSource source) {
         long groupId = request.groupId();
         String suspension = context.routes().findSuspension(groupId);
@@ -338,11 +325,7 @@ public final class ReplicaLoop {
     private Response createNotHostedFailure(long requestId, long groupId) {
         return deletedGroupIds.contains(groupId)
                 ? Failures.createFailure(requestId, FailureCode.NAMESPACE_NOT_FOUND, "group " + groupId + " is deleted")
-                : createRedirect(requestId, groupId, context.routes().find(groupId));
-    }
-
-    Response createRedirect(long requestId, long groupId, @Nullable Route route) {
-        String message = "node " + context.nodeName() + " is not the serving primary of group " + groupId;
-        return Failures.createFailure(requestId, FailureCode.NOT_PRIMARY, message, route);
+                : Failures.createRedirect(
+                        requestId, context.nodeName(), groupId, context.routes().find(groupId));
     }
 }

@@ -1,7 +1,7 @@
 /**
- * The lifecycle of a node's replicas, entered through {@link io.viewstamp.server.hosting.ReplicaLoop}. Each replica
- * belongs to one loop, which runs its messages, requests and timers to completion without locks. Work for another loop
- * is posted to it in batches.
+ * Assembles each replica from the {@code replica}, {@code serving} and {@code capacity} packages, and runs it on a
+ * {@link io.viewstamp.server.hosting.ReplicaLoop}. That loop runs the replica's messages, requests and timers to completion
+ * without locks. Work for another loop is posted to it in batches.
  */
 @NullMarked
 package io.viewstamp.server.hosting;

@@ -72,6 +72,10 @@ public final class Transport {
         featureLevels.put(settings.nodeName, settings.featureLevel);
     }
 
+    public String getNodeName() {
+        return settings.nodeName;
+    }
+
     public Loop getControlLoop() {
         return loops.getLast();
     }

@@ -118,7 +118,8 @@ final class PlacementCommands {
         added.forEach(this::checkReachable);
         // A repeated request must not count the room that its own move has reserved.
         if (!context.directory().getTargetMembers(group.groupId()).equals(nodes)) {
-            Capacities.requireRoom(added.stream().map(context::requireMember).toList(), serving.copyBytes());
+            Capacities.requireCapacity(
+                    added.stream().map(context::requireMember).toList(), serving.copyBytes());
         }
         OutdatedNodes.requireLevel(added.stream().map(context::requireMember).toList(), serving.featureLevel());
         return reconfigure(

@@ -36,7 +36,7 @@ public final class Capacities {
                 + (fullNodes.size() > MAX_NAMED_NODE_COUNT ? " and others" : "") + "; delete keys or add capacity";
     }
 
-    public static void requireRoom(List<Member> nodes, long replicaBytes) {
+    public static void requireCapacity(List<Member> nodes, long replicaBytes) {
         List<Member> fullNodes = selectFullNodes(nodes, replicaBytes);
         if (!fullNodes.isEmpty()) {
             throw new ControlException(FailureCode.QUOTA_EXCEEDED, describeShortage(fullNodes, replicaBytes));
@@ -49,7 +49,7 @@ public final class Capacities {
         List<Member> candidates = listCandidates(context, members);
         if (candidates.size() >= addedCount
                 && candidates.size() - selectFullNodes(candidates, replicaBytes).size() < addedCount) {
-            requireRoom(candidates, replicaBytes);
+            requireCapacity(candidates, replicaBytes);
         }
     }
 }

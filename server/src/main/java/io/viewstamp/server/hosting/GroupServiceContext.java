@@ -1,0 +1,169 @@
+package io.viewstamp.server.hosting;
+
+import io.viewstamp.protocol.FeatureLevel;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.server.capacity.GroupBudget;
+import io.viewstamp.server.capacity.GroupCapacity;
+import io.viewstamp.server.replica.PeerLevels;
+import io.viewstamp.server.serving.OutageMeter;
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.DeletionStep;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.HistoryLimits;
+import io.viewstamp.statemachine.ServiceContext;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the state machine of one group its replica, its loop and the admission of its writes. */
+final class GroupServiceContext implements ServiceContext {
+    private static final long GOSSIP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final ServiceHost group;
+    private final Loop loop;
+    private final HostingContext context;
+    private final GroupBudget budget;
+    private final GroupCapacity capacity;
+    private final PeerLevels peerLevels;
+    private final OutageMeter outageMeter = new OutageMeter();
+    private final long createdNanos;
+
+    GroupServiceContext(
+            ServiceHost group,
+            Loop loop,
+            HostingContext context,
+            GroupBudget budget,
+            GroupCapacity capacity,
+            PeerLevels peerLevels) {
+        this.group = group;
+        this.loop = loop;
+        this.context = context;
+        this.budget = budget;
+        this.capacity = capacity;
+        this.peerLevels = peerLevels;
+        this.createdNanos = loop.getNanoTime();
+    }
+
+    @Override
+    public long getNanoTime() {
+        return loop.getNanoTime();
+    }
+
+    @Override
+    public @Nullable String findMemberShortage(long addedBytes, boolean mayUseReserve) {
+        return capacity.findMemberShortage(addedBytes, mayUseReserve);
+    }
+
+    @Override
+    public @Nullable String findExecutionShortage(long costBytes) {
+        return capacity.findExecutionShortage(costBytes);
+    }
+
+    @Override
+    public boolean tryChargeWrite(long costBytes, boolean isHighPriority) {
+        return capacity.tryChargeWrite(costBytes, isHighPriority);
+    }
+
+    @Override
+    public boolean tryChargeDeletion(DeletionStep step, long costBytes) {
+        return capacity.tryChargeDeletion(step, costBytes);
+    }
+
+    @Override
+    public @Nullable String findStreamShortage(boolean isResumed) {
+        return context.ledger().findStreamShortage(isResumed);
+    }
+
+    @Override
+    public void setStreamUsage(int streamCount, long requestBytes) {
+        budget.setStreamUsage(streamCount, requestBytes);
+    }
+
+    @Override
+    public Route getRoute() {
+        return group.getRoute();
+    }
+
+    @Override
+    public long submit(byte[] command) {
+        return group.getReplica().submit(command);
+    }
+
+    @Override
+    public void confirmPrimary(Runnable action) {
+        group.getReplica().confirmPrimary(action);
+    }
+
+    @Override
+    public void awaitCurrentState(Runnable action) {
+        group.getReplica().awaitCurrentState(action);
+    }
+
+    @Override
+    public void runAtIterationEnd(Runnable action) {
+        loop.defer(createServiceTask(action));
+    }
+
+    @Override
+    public void runInNextIteration(Runnable action) {
+        loop.runInNextIteration(createServiceTask(action));
+    }
+
+    private Runnable createServiceTask(Runnable action) {
+        GroupService owner = Objects.requireNonNull(group.findService());
+        // A loader may hold the owner for a while, and a dropped task would leave one of its queues waiting forever.
+        return () -> group.callReplica(_ -> {
+            if (owner.equals(group.findService())) {
+                action.run();
+            }
+        });
+    }
+
+    @Override
+    public HistoryLimits getHistoryLimits() {
+        return budget.getHistoryLimits();
+    }
+
+    @Override
+    public long getProtectedRevision() {
+        return budget.getProtectedRevision();
+    }
+
+    @Override
+    public int getSupportedFeatureLevel() {
+        int level = Math.min(
+                context.transport().getClusterFeatureLevel(),
+                peerLevels.getSupportedLevel(
+                        group.getReplica().getConfiguration().members()));
+        return level > FeatureLevel.INITIAL && mayLackGossip() ? FeatureLevel.UNKNOWN : level;
+    }
+
+    /** A wiped node can become a primary before it knows of the outdated nodes, but never in a group's first view. */
+    private boolean mayLackGossip() {
+        if (getNanoTime() - createdNanos >= GOSSIP_DELAY_NANOS) {
+            return false;
+        }
+        Route route = getRoute();
+        return route.getEpoch() > 0 || route.getView() > 0;
+    }
+
+    @Override
+    public boolean isRefusingClients() {
+        return context.routes().findSuspension(group.getGroupId()) != null;
+    }
+
+    /** @param hasPrimary the replica is normal, and its primary is reachable */
+    void tick(boolean hasPrimary) {
+        outageMeter.tick(hasPrimary && !isRefusingClients(), loop.getNanoTime());
+    }
+
+    @Override
+    public long getOutageNanos() {
+        return outageMeter.getOutageNanos(getNanoTime());
+    }
+
+    @Override
+    public boolean mayRenewalsBeWaiting() {
+        return group.mayRenewalsBeWaiting();
+    }
+}

@@ -1,0 +1,77 @@
+package io.viewstamp.server.replica;
+
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.Snapshot;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies a replica's uncommitted commands to a copy of its state, so that the replica itself can still recover. */
+public final class StateCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(StateCopy.class);
+
+    private StateCopy() {}
+
+    /** Called on the group's loop. {@code callback} runs on {@code executor}, with null after a failure. */
+    public static void start(
+            ReplicaRunner runner,
+            HostedState state,
+            Loop loop,
+            Executor executor,
+            Consumer<@Nullable GroupService> callback) {
+        runner.callReplica(replica -> {
+            GroupService service = state.getService();
+            Map<Long, byte[]> commands = replica.getUncommittedCommands();
+            service.runAfterApplied(() -> {
+                Snapshot snapshot = service.takeSnapshot();
+                executor.execute(() -> {
+                    GroupService copy = build(runner.getGroupId(), state.getServiceFactory(), snapshot, commands);
+                    loop.execute(snapshot::release);
+                    callback.accept(copy);
+                });
+            });
+        });
+    }
+
+    /** Needs no copy. Called on the group's loop, as is {@code callback}, with null after a failure. */
+    public static void computeMaxSuccessorDelay(
+            ReplicaRunner runner, HostedState state, Consumer<@Nullable Long> callback) {
+        runner.callReplica(replica -> {
+            GroupService service = state.getService();
+            Map<Long, byte[]> commands = replica.getUncommittedCommands();
+            service.runAfterApplied(() -> {
+                Long delayMillis = null;
+                try {
+                    delayMillis = service.computeMaxSuccessorDelayMillis(commands.values());
+                } catch (RuntimeException e) {
+                    LOG.error("Cannot read the uncommitted entries of group {}", runner.getGroupId(), e);
+                }
+                callback.accept(delayMillis);
+            });
+        });
+    }
+
+    private static @Nullable GroupService build(
+            long groupId, ServiceFactory services, Snapshot snapshot, Map<Long, byte[]> commands) {
+        try {
+            ChunkQueue content = new ChunkQueue();
+            snapshot.writeTo(content);
+            GroupService copy = services.loadService(content.openInput(), _ -> true);
+            commands.forEach((opNumber, command) -> {
+                boolean isApplied = false;
+                while (!isApplied) {
+                    isApplied = copy.applyStep(opNumber, command);
+                }
+            });
+            return copy;
+        } catch (IOException | RuntimeException e) {
+            LOG.error("Cannot copy the state of group {}", groupId, e);
+            return null;
+        }
+    }
+}

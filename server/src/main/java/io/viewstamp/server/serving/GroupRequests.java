@@ -1,0 +1,340 @@
+package io.viewstamp.server.serving;
+
+import io.viewstamp.protocol.FailureCode;
+import io.viewstamp.protocol.Request;
+import io.viewstamp.protocol.ResourceBudget;
+import io.viewstamp.protocol.Response;
+import io.viewstamp.protocol.Route;
+import io.viewstamp.replication.ReplicaReport;
+import io.viewstamp.replication.ReplicaStatus;
+import io.viewstamp.server.admission.CallerListener;
+import io.viewstamp.server.admission.Failures;
+import io.viewstamp.server.admission.GroupCaller;
+import io.viewstamp.server.admission.OpenRequest;
+import io.viewstamp.server.admission.RequestLimit;
+import io.viewstamp.server.admission.RequestQueue;
+import io.viewstamp.server.admission.RequestSource;
+import io.viewstamp.server.api.NodeOptions;
+import io.viewstamp.server.capacity.GroupCapacity;
+import io.viewstamp.server.transport.Loop;
+import io.viewstamp.server.transport.ServingMessage;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.HistoryPins;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import io.viewstamp.statemachine.codec.GetBatch;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the requests to one local replica, and serves, forwards or redirects each. A request waits while the replica is
+ * between primaries, so that a view change delays it and does not fail it. Writes have their own queue, so that reads
+ * and renewals do not wait for space in the log.
+ */
+public final class GroupRequests implements CallerListener {
+
+    private final ServingReplica replica;
+    private final ServingLoop servingLoop;
+    private final MemberChannel channel;
+    private final GroupCapacity capacity;
+    private final ResourceBudget buffers;
+    private final int spreadConnectionCount;
+    private final Loop loop;
+    private final long maxParkNanos;
+    private final Set<GroupCaller> callers = new LinkedHashSet<>();
+    private final Map<String, ForwardingMember> forwardingMembers = new HashMap<>();
+    private final RequestQueue priorityRequests;
+    private final RequestQueue reads;
+    private final RequestQueue writes;
+    private final RefusedWrites refusedWrites = new RefusedWrites();
+    private final RequestLimit.GroupShare limit;
+    private final RequestForwarder forwarder;
+    private final BackupReports reports;
+
+    /** Of the latest view in which this replica was normal. */
+    private @Nullable Response routeNotice;
+
+    private boolean awaitingPrimary;
+    private long awaitingSinceNanos;
+    private long requestCount;
+    private int connectionCount;
+
+    public GroupRequests(
+            ServingReplica replica,
+            ServingLoop servingLoop,
+            MemberChannel channel,
+            GroupCapacity capacity,
+            ResourceBudget buffers,
+            RenewalBacklog renewalBacklog,
+            NodeOptions options) {
+        this.replica = replica;
+        this.servingLoop = servingLoop;
+        this.channel = channel;
+        this.capacity = capacity;
+        this.buffers = buffers;
+        this.loop = servingLoop.getLoop();
+        this.spreadConnectionCount = options.spreadConnectionCount();
+        this.maxParkNanos = TimeUnit.MILLISECONDS.toNanos(options.maxParkMillis());
+        this.priorityRequests = new RequestQueue(loop, this::tryDispatch);
+        this.reads = new RequestQueue(loop, this::tryDispatch);
+        this.writes = new RequestQueue(loop, this::tryDispatch);
+        this.limit = servingLoop.getRequestLimit().createGroupShare();
+        this.forwarder = new RequestForwarder(loop, channel, replica::getRoute);
+        this.reports = new BackupReports(loop::getNanoTime, renewalBacklog);
+    }
+
+    public GroupCaller createCaller(RequestSource source) {
+        GroupCaller caller = new GroupCaller(source, this, () -> routeNotice, limit, loop);
+        callers.add(caller);
+        connectionCount += source.hasManyClients() ? 0 : 1;
+        source.getCallers().put(channel.getGroupId(), caller);
+        return caller;
+    }
+
+    @Override
+    public void onRequest(ClientRequest request, int weight, long arrivalNanos, GroupCaller caller) {
+        OpenRequest existing = caller.findRequest(request.id());
+        if (GroupService.isStreamControl(request)) {
+            if (existing != null && GroupService.opensStream(existing.request)) {
+                controlStream(request, existing);
+            }
+        } else if (existing != null) {
+            caller.getSource().abort("request id=" + request.id() + " is already open");
+        } else {
+            requestCount += request instanceof GetBatch batch ? batch.getSize() : 1;
+
+            OpenRequest opened = caller.tryOpen(request, weight, arrivalNanos);
+            if (opened != null) {
+                (request.getBodyCase() == Request.BodyCase.WRITE
+                                ? writes
+                                : GroupService.hasPriority(request) ? priorityRequests : reads)
+                        .add(opened);
+            }
+        }
+    }
+
+    private void controlStream(ClientRequest request, OpenRequest stream) {
+        if (request.getBodyCase() == Request.BodyCase.CANCEL_STREAM) {
+            stream.caller.finish(stream);
+        }
+        replica.callLoadedService(service -> service.handle(request, stream.caller));
+    }
+
+    public void onServingMessage(String sender, ServingMessage message) {
+        switch (message.getBodyCase()) {
+            case FORWARDED_REQUEST -> onForwardedRequest(sender, message.getForwardedRequest());
+            case RESPONSES_LOST -> forwarder.abandonRequests();
+            case RESPONSE -> forwarder.onResponse(message.getResponse());
+            case PINNED_REVISION ->
+                replica.callLoadedService(service -> addMemberPins(sender, message, service.getHistoryPins()));
+            case RENEWAL_BACKLOG -> reports.onRenewalBacklog();
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    private static void addMemberPins(String sender, ServingMessage message, HistoryPins pins) {
+        pins.setMemberPin(sender, message.getPinnedRevision(), BackupReports.PIN_TIMEOUT_MILLIS);
+        if (message.getListingRevision() != 0) {
+            pins.addMemberListing(message.getListingRevision());
+        }
+    }
+
+    private void onForwardedRequest(String sender, Request request) {
+        ForwardingMember member = forwardingMembers.computeIfAbsent(
+                sender, node -> new ForwardingMember(channel, replica::getRoute, node, buffers));
+        if (member.tryChargeRequest(request)) {
+            servingLoop.onRequest(
+                    ClientRequest.fromMessage(request),
+                    RequestLimit.getWeight(request.getSerializedSize()),
+                    servingLoop.estimateArrivalNanos(),
+                    member);
+        }
+    }
+
+    /** Returns false if the request should wait. */
+    private boolean tryDispatch(OpenRequest open) {
+        ClientRequest request = open.request;
+        boolean mayWait = open.queueDelayNanos < maxParkNanos;
+        boolean serving = replica.isServing();
+        if (!serving && mayWait && isPrimaryExpected()) {
+            return false;
+        }
+        // The late renewals of a group without a primary are no reason to postpone expiry in the node's other groups.
+        if (request.getBodyCase() == Request.BodyCase.RENEW_SESSIONS
+                && (serving || replica.findPrimaryForForwarding() != null)) {
+            reports.onRenewal(request.toMessage().getRenewSessions());
+        }
+        if (request.getBodyCase() == Request.BodyCase.LOCATE_PRIMARY) {
+            replica.probePrimary();
+            open.caller.send(Response.newBuilder()
+                    .setId(request.id())
+                    .setRoute(replica.getRoute())
+                    .build());
+        } else if (!serving) {
+            dispatchAsBackup(open);
+        } else if (request.getBodyCase() == Request.BodyCase.WRITE) {
+            return tryDispatchWrite(open, mayWait);
+        } else {
+            replica.tryHandleRequest(request, open.caller);
+        }
+        return true;
+    }
+
+    private boolean tryDispatchWrite(OpenRequest open, boolean mayWait) {
+        if (!refusedWrites.followsRefusedWrite(open.request)) {
+            if (replica.isAcceptingWrites() && replica.tryHandleRequest(open.request, open.caller)) {
+                return true;
+            } else if (mayWait) {
+                return false;
+            }
+            refusedWrites.addWrite(open.request);
+            capacity.onWriteRefused();
+        }
+        open.refuseAsOverloaded(capacity.describeDelay());
+        return true;
+    }
+
+    private void dispatchAsBackup(OpenRequest open) {
+        String primary = open.caller.getSource().acceptsAnyMember() ? replica.findPrimaryForForwarding() : null;
+        if (primary == null) {
+            open.caller.send(Failures.createRedirect(
+                    open.request.id(), channel.getNodeName(), channel.getGroupId(), replica.getRoute()));
+        } else if (GroupService.needsPrimary(open.request)) {
+            forwarder.forward(open, primary);
+        } else {
+            replica.tryHandleRequest(open.request, open.caller);
+        }
+    }
+
+    /** A replica that has long been without a primary may be cut off, and must not hold up every client. */
+    private boolean isPrimaryExpected() {
+        if (!replica.isBetweenPrimaries()) {
+            awaitingPrimary = false;
+            return false;
+        }
+        long nowNanos = loop.getNanoTime();
+        if (!awaitingPrimary) {
+            awaitingPrimary = true;
+            awaitingSinceNanos = nowNanos;
+        }
+        return nowNanos - awaitingSinceNanos < maxParkNanos;
+    }
+
+    public long getRequestCount() {
+        return requestCount;
+    }
+
+    public boolean hasParkedRequests() {
+        return !(priorityRequests.isEmpty() && reads.isEmpty() && writes.isEmpty());
+    }
+
+    /** Dispatches the queued requests that can proceed or have waited too long. */
+    public void resume() {
+        awaitingPrimary = awaitingPrimary && replica.isBetweenPrimaries();
+        priorityRequests.drain();
+        reads.drain();
+        writes.drain();
+    }
+
+    /** The epoch, the view or the status of the replica has changed. */
+    public void onStatusChanged(ReplicaReport report) {
+        forwarder.abandonRequests();
+        if (report.status() == ReplicaStatus.NORMAL) {
+            publishRoute(replica.getRoute());
+        }
+    }
+
+    private void publishRoute(Route route) {
+        Response notice = Response.newBuilder()
+                .setRouteChange(route.toBuilder().setSpreadClients(shouldSpreadClients()))
+                .build();
+        if (!Objects.equals(notice, routeNotice)) {
+            routeNotice = notice;
+            servingLoop.getRouteNotifier().addCallers(callers);
+        }
+    }
+
+    private boolean shouldSpreadClients() {
+        return connectionCount >= spreadConnectionCount;
+    }
+
+    /** Messages to {@code node} may have been lost. */
+    public void onPeerReconnected(String node, String primary) {
+        if (node.equals(primary)) {
+            forwarder.abandonRequests();
+        } else if (primary.equals(channel.getNodeName()) && forwardingMembers.containsKey(node)) {
+            channel.sendMessage(node, ServingMessage.newBuilder().setResponsesLost(true));
+        }
+    }
+
+    public void tick() {
+        if (writes.isEmpty()) {
+            refusedWrites.clear();
+        }
+        if (forwarder.checkTimeout()) {
+            replica.probePrimary();
+        }
+        if (!callers.isEmpty()) {
+            replica.callLoadedService(service -> sendReports(service.getHistoryPins()));
+        }
+    }
+
+    private void sendReports(HistoryPins pins) {
+        if (routeNotice != null && !routeNotice.getRouteChange().getSpreadClients() && shouldSpreadClients()) {
+            publishRoute(routeNotice.getRouteChange());
+        }
+
+        reports.sendPin(pins.getOldestLocalRevision(), report -> {
+            report.setListingRevision(pins.getOldestLocalListingRevision());
+            replica.listReachablePeers().forEach(node -> channel.sendMessage(node, report));
+        });
+        String primary = replica.findPrimaryForForwarding();
+        if (primary != null) {
+            reports.sendBacklog(report -> channel.sendMessage(primary, report));
+        }
+    }
+
+    public void releaseForwardedBuffers() {
+        forwardingMembers.values().forEach(ForwardingMember::releaseBuffers);
+    }
+
+    /** See {@link io.viewstamp.statemachine.ServiceContext#mayRenewalsBeWaiting}. */
+    public boolean mayRenewalsBeWaiting() {
+        return reports.mayRenewalsBeWaiting();
+    }
+
+    @Override
+    public void onCallerWritable(GroupCaller caller) {
+        replica.callLoadedService(service -> service.onCallerWritable(caller));
+    }
+
+    @Override
+    public void onCallerClosed(GroupCaller caller) {
+        removeCaller(caller);
+        caller.listOpenRequests().forEach(caller::finish);
+        replica.callLoadedService(service -> service.onCallerClosed(caller));
+    }
+
+    private void removeCaller(GroupCaller caller) {
+        connectionCount -= callers.remove(caller) && !caller.getSource().hasManyClients() ? 1 : 0;
+        caller.getSource().getCallers().remove(channel.getGroupId());
+        caller.getSource().onCallerRemoved(channel.getGroupId());
+    }
+
+    /** Ends every open request without the service's help, and so without knowing which writes reached the log. */
+    public void abortAll(String reason) {
+        for (GroupCaller caller : List.copyOf(callers)) {
+            removeCaller(caller);
+            for (OpenRequest open : caller.listOpenRequests()) {
+                FailureCode code =
+                        GroupService.opensStream(open.request) ? FailureCode.NOT_PRIMARY : FailureCode.OUTCOME_UNKNOWN;
+                caller.send(Failures.createFailure(open.request.id(), code, reason));
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.viewstamp.server.serving;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Collects a node's evidence that renewals wait for the service: in its loops, in handshakes or in the network. Each piece
+ * postpones expiry a little, so one slow client changes nothing, while a steady stream of them stops it. Thread-safe.
+ */
+public final class RenewalBacklog {
+    private static final long MIN_LOOP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_CLIENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long NANOS_PER_DELAYED_CLIENT = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How long expiry stays postponed after the last evidence, for the clients that are the last to return. */
+    private static final long MAX_REMAINING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final AtomicLong endNanos;
+
+    public RenewalBacklog(long nowNanos) {
+        endNanos = new AtomicLong(nowNanos);
+    }
+
+    /** Not cumulative, because one pause of the process delays every loop. */
+    public void recordLoopDelay(long delayNanos, long nowNanos) {
+        if (delayNanos >= MIN_LOOP_DELAY_NANOS) {
+            endNanos.updateAndGet(oldNanos ->
+                    nowNanos + Math.min(Math.max(oldNanos - nowNanos, 2 * delayNanos), MAX_REMAINING_NANOS));
+        }
+    }
+
+    /** A client has waited this long for its handshake, or has tried this long to renew. */
+    public void recordClientDelay(long delayNanos, long nowNanos) {
+        if (delayNanos >= MIN_CLIENT_DELAY_NANOS) {
+            endNanos.updateAndGet(oldNanos -> nowNanos
+                    + Math.min(Math.max(0, oldNanos - nowNanos) + NANOS_PER_DELAYED_CLIENT, MAX_REMAINING_NANOS));
+        }
+    }
+
+    boolean exists(long nowNanos) {
+        return endNanos.get() - nowNanos > 0;
+    }
+}

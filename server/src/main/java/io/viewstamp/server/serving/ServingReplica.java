@@ -1,0 +1,38 @@
+package io.viewstamp.server.serving;
+
+import io.viewstamp.protocol.Route;
+import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.GroupService;
+import io.viewstamp.statemachine.codec.ClientRequest;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replica to which {@link GroupRequests} dispatches. A call that throws fails the replica instead of the caller. */
+public interface ServingReplica {
+    /** Returns true for a primary whose state is loaded. */
+    boolean isServing();
+
+    boolean isAcceptingWrites();
+
+    /** Returns true while this member expects to learn of a new primary, which may be itself. */
+    boolean isBetweenPrimaries();
+
+    /** Returns the primary if this replica is a backup that can serve clients with its help, or else null. */
+    @Nullable
+    String findPrimaryForForwarding();
+
+    /** Returns the other reachable members. */
+    List<String> listReachablePeers();
+
+    Route getRoute();
+
+    /** Returns false for a write that must wait. */
+    boolean tryHandleRequest(ClientRequest request, Caller caller);
+
+    /** Runs {@code action} unless the replica is stopped or its state is still being loaded. */
+    void callLoadedService(Consumer<GroupService> action);
+
+    /** Makes a backup check that its primary still responds. */
+    void probePrimary();
+}
