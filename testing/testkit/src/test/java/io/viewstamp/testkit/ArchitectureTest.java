@@ -49,9 +49,9 @@ class ArchitectureTest {
         "monitoring, monitoring server client protocol security replication",
         "server.transport, server protocol security replication timing",
         "server.capacity, server protocol replication statemachine",
-"server.serving, server protocol replication statemachine",
-"server.replica, server protocol replication statemachine storage",
-"server.hosting, server collections protocol security replication statemachine storage timing",
+        "server.serving, server protocol replication statemachine",
+        "server.replica, server protocol replication statemachine storage",
+        "server.hosting, server collections protocol security replication statemachine storage timing",
     })
     void dependsOnlyOnTheAllowedModules(String module, String allowedModules) {
         noClasses()
@@ -80,7 +80,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(toPackagePatterns(
                         "replication statemachine management storage server.control server.hosting server.transport"
-+ " server.replica server.serving server.capacity"
+                                + " server.replica server.serving server.capacity"
                                 + " server.admission server.frontend server.shutdown client.core"))
                 .should()
                 .callMethod(System.class, "nanoTime")
