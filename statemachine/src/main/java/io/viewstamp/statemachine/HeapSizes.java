@@ -2,12 +2,12 @@ package io.viewstamp.statemachine;
 
 /** Estimates the heap of replicated state. No execution depends on these figures, so a release may change them. */
 public final class HeapSizes {
-    /** With the primary's timer. */
+    /** The heap of one session, including the primary's timer for it. */
     public static final int SESSION_BYTES = 384;
 
     // Each of the next figures includes the objects that a snapshot creates.
 
-    /** Beyond the {@code ElectionBudget}: an election or a shard with its indexes, and with the timer of a release. */
+    /** The heap of an election or shard that the {@code ElectionBudget} does not count: its indexes and a release timer. */
     private static final int ELECTION_BYTES = 160;
 
     private static final int SHARD_SET_BYTES = 2304;
@@ -26,7 +26,10 @@ public final class HeapSizes {
     private static final int TREE_SLOT_BYTES = 16;
     public static final int SESSION_INDEX_BYTES = 128;
 
-    /** Kept free for the indexes of the history, so that a full node can delete all its keys in one revision. */
+    /**
+     * The heap per record that is reserved for the indexes of the history, so that a full node can delete all its keys
+     * in one revision.
+     */
     private static final int DELETION_BYTES = 32;
 
     /** The collector's region size in the node's JVM options. No object spans regions, so their ends stay unused. */

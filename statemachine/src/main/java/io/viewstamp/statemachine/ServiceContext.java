@@ -76,9 +76,9 @@ public interface ServiceContext {
     /**
      * Charges a client's write to the windows of the members. Returns false, and charges nothing, if it must wait.
      *
-     * @param isEssential true for deletions, sessions and elections
+     * @param isHighPriority true for deletions, sessions and elections
      */
-    default boolean tryChargeWrite(long costBytes, boolean isEssential) {
+    default boolean tryChargeWrite(long costBytes, boolean isHighPriority) {
         return true;
     }
 

@@ -21,7 +21,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
  * Only {@link #discardSurplusResults} disregards the timeouts.
  */
 public final class ResultEvictor {
-    /** Of the serving clock. A client is idle if it has had no new request for a whole interval. */
+    /** The interval between checks, on the serving clock. A client without a new request in one interval is idle. */
     private static final long INTERVAL_MILLIS = 15_000;
 
     private static final int MIN_RESULT_BYTES = 1024;
@@ -126,7 +126,10 @@ public final class ResultEvictor {
         }
     }
 
-    /** Below {@link FeatureLevel#LOGGED_CLIENT_TIMEOUTS}, only an unregistration executes alike on all releases. */
+    /**
+     * Logs the removal of a client's cached results. Below {@link FeatureLevel#LOGGED_CLIENT_TIMEOUTS} it unregisters
+     * the client, because only that executes identically on all releases.
+     */
     private boolean discardResults(long clientId, long nextNumber) {
         return state.hasFeatureLevel(FeatureLevel.LOGGED_CLIENT_TIMEOUTS)
                 ? submitWrite(clientId, nextNumber - 1, nextNumber)

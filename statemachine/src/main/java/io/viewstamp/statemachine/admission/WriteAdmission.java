@@ -33,26 +33,26 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses, on the primary, a write that adds state for which a member has no room. The refusal is logged in place of the
+ * Refuses, on the primary, a write that adds state for which a member has no capacity. The refusal is logged in place of the
  * command. It thus consumes the request number, so the client's next write is in order, and a retry of a write that has
  * already executed still gets its first result.
  */
 public final class WriteAdmission {
 
-    /** The client table takes a result of this size even beyond the reserve. It covers the longest key. */
+    /** A result up to this size is cached even if the reserve is exhausted. It is large enough for the longest key. */
     private static final int MAX_SMALL_RESULT_BYTES = 8 * 1024;
 
-    /** How far small results may take a member beyond its reserve. Less than its margin for catching up. */
+    /** The bytes by which small results may exceed a member's reserve. This is less than its margin for catching up. */
     private static final long SMALL_RESULT_MARGIN_BYTES = 1 << 20;
 
-    /** Fails its transaction in the same way as {@link #FAILING_COMMAND}. */
+    /** A read at a future revision, which fails its transaction with the same code as {@link #FAILING_COMMAND}. */
     private static final RangeRequest FAILING_READ = RangeRequest.newBuilder()
             .setKey(ByteString.copyFrom(new byte[1]))
             .setRevision(Long.MAX_VALUE)
             .setCountOnly(true)
             .build();
 
-    /** Fails on every release, and is stored as the result of its request number. */
+    /** A command that fails on every release. It consumes a request number, and changes nothing else. */
     public static final Command FAILING_COMMAND = Command.newBuilder()
             .setCompact(CompactRequest.newBuilder().setRevision(Long.MAX_VALUE))
             .build();
@@ -117,7 +117,10 @@ public final class WriteAdmission {
         return context.findMemberShortage(-SMALL_RESULT_MARGIN_BYTES, true) == null;
     }
 
-    /** Keeps counts and a few keys without values: beyond the margin only those that {@code txn} deletes, as a release does. */
+    /**
+     * Replaces the reads of {@code txn} with {@link #FAILING_READ}, except counts and small reads of one key without
+     * its value. Unless {@code isWithinMargin}, {@code txn} must also delete that key, as the release of a lock does.
+     */
     private static TxnRequest replaceLargeReads(TxnRequest txn, boolean isWithinMargin) {
         boolean hasSmallKeyReads = computeKeyReadBytes(txn) <= MAX_SMALL_RESULT_BYTES;
         return replaceReads(
@@ -179,7 +182,10 @@ public final class WriteAdmission {
         return cost.getBytes();
     }
 
-    /** An entry of the replication protocol has no command, and a malformed one fails the replica only once it commits. */
+    /**
+     * Returns an empty write for an entry without a command, and for a malformed one, which fails the replica only
+     * once it commits.
+     */
     private static Write decodeWrite(byte[] entry) {
         try {
             return LogEntries.decode(entry).getWrite();
@@ -189,7 +195,7 @@ public final class WriteAdmission {
     }
 
     /** Returns true if {@code write} certainly fits, so that it needs no {@link #admitWrite}. */
-    public boolean hasRoomForKey(KeyWrite write) {
+    public boolean hasCapacityForKey(KeyWrite write) {
         int bytes = HeapSizes.estimateRecord(
                 Records.HEADER_BYTES + write.key().length + write.value().size(), write.sessionId() != 0);
         if (context.findMemberShortage(bytes + (write.isConditional() ? 1L : 0L), false) == null) {

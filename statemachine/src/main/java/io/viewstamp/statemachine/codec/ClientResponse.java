@@ -41,7 +41,7 @@ public abstract class ClientResponse {
         return 0;
     }
 
-    /** Only before the response leaves the loop that has created it. */
+    /** Adds the delays that the response reports. Call this before the response leaves the loop that created it. */
     public void addDelays(int serverMillis, int queueMillis) {
         serverDelayMillis = serverMillis;
         queueDelayMillis = queueMillis;

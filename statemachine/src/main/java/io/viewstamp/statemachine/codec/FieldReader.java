@@ -69,7 +69,7 @@ final class FieldReader {
         return readRawVarint();
     }
 
-    /** @param fieldNumber below 16 */
+    /** Returns true if the next field is the message {@code fieldNumber}, which must be below 16. */
     boolean hasMessage(int fieldNumber) {
         return position < limit
                 && buffer[position] == FieldWriter.createTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
@@ -89,7 +89,7 @@ final class FieldReader {
         limit = outerLimit;
     }
 
-    /** @param fieldNumber below 2,048 */
+    /** Consumes the next tag if it has {@code wireType} and {@code fieldNumber}, which must be below 2,048. */
     private boolean tryReadTag(int fieldNumber, int wireType) {
         int tag = FieldWriter.createTag(fieldNumber, wireType);
         if (tag < 0x80) {

@@ -6,7 +6,7 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** Writes protobuf fields into an array that has room for them. Each method returns the offset after its output. */
+/** Writes protobuf fields into an array that has space for them. Each method returns the offset after its output. */
 public final class FieldWriter {
     private FieldWriter() {}
 

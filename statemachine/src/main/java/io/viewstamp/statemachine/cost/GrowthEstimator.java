@@ -42,7 +42,10 @@ public final class GrowthEstimator {
         return freedBytes[0] >= MIN_LARGE_DELETION_BYTES;
     }
 
-    /** A primary of release 0.2.0 admits by its own estimate, and the backups must accept what it logs. */
+    /**
+     * Estimates the heap of elections. At feature level 2 it uses the estimate of release 0.2.0, whose logs the
+     * backups must accept.
+     */
     public long estimateElections(long budgetBytes, long electionCount, long shardSetCount) {
         return HeapSizes.estimateElections(budgetBytes, electionCount, shardSetCount)
                 - (state.hasFeatureLevel(FeatureLevel.MANAGED_SHARD_SETS)
@@ -51,7 +54,7 @@ public final class GrowthEstimator {
                         : 0);
     }
 
-    /** Every shard may come to hold the value of the joining member. */
+    /** Estimates the growth by a join, after which every shard may hold the value of the joining member. */
     public long estimateGrowth(JoinShardSetRequest join) {
         ShardSet existing = state.shardSets.findJoinTarget(join);
         int existingCount = existing == null ? 0 : existing.elections.size();
@@ -108,7 +111,10 @@ public final class GrowthEstimator {
                 estimateGrowth(txn.getFailureList(), subtractReplaced));
     }
 
-    /** A result with values stays in the client table. Its size is unknown, so it needs one byte of the reserve. */
+    /**
+     * Estimates the growth by one branch. A read counts as one byte, because its result is cached and its size is
+     * unknown.
+     */
     private long estimateGrowth(List<TxnOperation> operations, boolean subtractReplaced) {
         long bytes = 0;
         for (TxnOperation operation : operations) {

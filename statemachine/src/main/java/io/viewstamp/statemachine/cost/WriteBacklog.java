@@ -14,10 +14,16 @@ import org.jspecify.annotations.Nullable;
  * and compaction waits for their execution, so further writes wait before the log, where they can still be refused.
  */
 public final class WriteBacklog {
-    /** The copies of a smaller value add little to the request that causes them. */
+    /**
+     * Records up to this length are not tracked by key, because their copies add little to the request that causes
+     * them.
+     */
     static final int MAX_UNTRACKED_VALUE_BYTES = 512;
 
-    /** For small and for large writes each, so that the large ones delay no session or election. */
+    /**
+     * The limit on unapplied bytes, separately for small and for large writes, so that large ones delay no session or
+     * election.
+     */
     private static final long MAX_BYTES = 8L << 20;
 
     private static final long MAX_SMALL_WRITE_BYTES = 16 * 1024;
@@ -35,10 +41,10 @@ public final class WriteBacklog {
             Map<ByteString, Integer> largeValues,
             @Nullable ShardSetSize shardSetSize) {}
 
-    /** @param opNumber of the last write that stores a large value under the key */
+    /** The longest unapplied record of a key, and the op-number of the last write that stores a large value under it. */
     private record LargestValue(int bytes, long opNumber) {}
 
-    /** @param opNumber of the last join or resize of the set */
+    /** The largest unapplied size of a shard set, and the op-number of its last join or resize. */
     private record LargestShardSet(ShardSetSize size, long opNumber) {}
 
     private final ArrayDeque<UnappliedWrite> writes = new ArrayDeque<>();
@@ -50,7 +56,7 @@ public final class WriteBacklog {
     private long largeWriteBytes;
     private long recordCount;
 
-    public boolean hasRoom(WriteCost cost) {
+    public boolean hasCapacity(WriteCost cost) {
         return (cost.getBytes() <= MAX_SMALL_WRITE_BYTES ? smallWriteBytes : largeWriteBytes) < MAX_BYTES
                 && (cost.getRecordCount() <= MAX_SHORT_WRITE_RECORD_COUNT || recordCount < MAX_RECORD_COUNT);
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * a result or scan a range, none of which its own size shows. No execution depends on these figures.
  */
 public final class WriteCost {
-    /** Of a log entry and its result in the client table. */
+    /** The fixed heap of a log entry and of its result in the client table. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     /** A range with more records is assumed to hold the largest of its lock queue, or else of the namespace. */
@@ -51,7 +51,7 @@ public final class WriteCost {
     /** The length of the records that the write may store, other than those of {@link #largeValues}. */
     private long smallPutBytes;
 
-    /** In the unit of {@code WorkBudget}. */
+    /** The work of the execution, in the unit of {@code WorkBudget}. */
     private long recordCount;
 
     /** By key, the length of each record above {@link WriteBacklog#MAX_UNTRACKED_VALUE_BYTES} that the write may store. */
@@ -179,7 +179,7 @@ public final class WriteCost {
         largeValues.merge(key, valueBytes, Math::max);
     }
 
-    /** An earlier write that is not applied yet may enlarge the record. */
+    /** Returns the length of the record of {@code key}, or of a longer one that an unapplied write may store. */
     private int estimateRecordLength(byte[] key) {
         byte[] record = state.keys.tree.get(key);
         return Math.max(record == null ? 0 : record.length, backlog.getLargestValueBytes(key));

@@ -55,7 +55,7 @@ public final class Election {
         this.shardIndex = shardIndex;
     }
 
-    /** An election without candidates has no map of its own, which would be a third of its heap. */
+    /** Appends a candidate. The map is created on demand, because an empty one would be a third of an election's heap. */
     void addCandidate(Session session, ByteString value) {
         if (candidates.isEmpty()) {
             candidates = new LinkedHashMap<>();

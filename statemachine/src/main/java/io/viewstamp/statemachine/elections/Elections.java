@@ -68,7 +68,7 @@ public final class Elections {
         return budget.getStoredBytes();
     }
 
-    /** Includes the shards. */
+    /** Returns the number of elections, including those that are shards. */
     public int getElectionCount() {
         return electionsByName.size();
     }
@@ -290,7 +290,7 @@ public final class Elections {
         dirtyElections.add(election);
     }
 
-    /** Part of every change of the leader. */
+    /** Sets the leader's value and reports the election as changed. Every change of the leader must call this. */
     private void setLeaderValue(Election election, ByteString value) {
         replayCost.chargeChange();
         budget.addBytes(election.computeAddedBytes(value));

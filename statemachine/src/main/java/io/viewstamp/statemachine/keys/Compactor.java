@@ -23,7 +23,7 @@ public final class Compactor {
     /** Spans {@link NamespaceOptions#getPinTimeoutMillis}, in which readers resume after a failover or a deletion. */
     private static final int RESUMPTION_SAMPLE_COUNT = 12;
 
-    /** @param peakKeyBytes the maximum of {@link #getKeyBytes} since the previous sample */
+    /** A revision at one time, with the maximum of {@link #getKeyBytes} since the previous sample. */
     private record Sample(long elapsedMillis, long revision, long peakKeyBytes) {}
 
     private final KeyStore keys;

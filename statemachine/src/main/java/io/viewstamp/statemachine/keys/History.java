@@ -48,7 +48,7 @@ public final class History {
     /** The sequence number of the change that replaced the result, or one of the two constants. */
     private final LongDeque successors = new LongDeque(0);
 
-    /** @param tree holds the result of each key's last change */
+    /** Creates an empty history; {@code tree} holds the result of each key's last change. */
     History(KeyTree tree) {
         this.tree = tree;
     }
@@ -111,7 +111,7 @@ public final class History {
         append(revision, replaced, isDeletion, false);
     }
 
-    /** @param isShared a snapshot keeps {@code replaced} in memory, so a copy would double its size */
+    /** Appends a change. With {@code isShared}, a snapshot keeps {@code replaced} in memory, so it is not copied. */
     void append(long revision, byte[] replaced, boolean isDeletion, boolean isShared) {
         if (!Records.isTombstone(replaced)) {
             replaceSuccessor(replaced, RESULT_IS_CURRENT, revisions.getEndIndex());

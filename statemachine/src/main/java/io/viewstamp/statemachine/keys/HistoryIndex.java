@@ -12,7 +12,7 @@ import java.util.TreeMap;
 final class HistoryIndex {
     private static final int BLOCK_CHANGE_COUNT = 2048;
 
-    /** Of each key that changed in an interval of sequence numbers, the first change, in key order. */
+    /** The first change of each key within an interval of sequence numbers, in key order. */
     final class SortedRun {
         private final long firstSequence;
         private final short[] offsets;

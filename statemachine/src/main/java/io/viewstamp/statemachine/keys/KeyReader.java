@@ -51,7 +51,7 @@ public final class KeyReader {
         return frozen == null ? keys.history.toSequence(keys.history.getChangeCount()) : frozen.endSequence();
     }
 
-    /** @param targetRevision 0 for {@link #getRevision} */
+    /** Opens a view of {@code range} at {@code targetRevision}, or at {@link #getRevision} if that is 0. */
     RangeView openView(KeyRange range, long targetRevision, boolean descending) {
         PastRecords pastRecords = null;
         if (targetRevision != 0) {

@@ -32,7 +32,7 @@ public final class KeyStore {
     public final LockKeys lockKeys = new LockKeys();
     final HistoryIndex historyIndex = new HistoryIndex(history);
 
-    /** Never frozen. */
+    /** Reads the current keys with their pending changes. {@link KeyReader#freeze} must not be called on it. */
     public final KeyReader liveReader = new KeyReader(this);
 
     /** The ephemeral keys by session id; derived from the records. */
@@ -96,7 +96,7 @@ public final class KeyStore {
         return pendingChangeCount == 0 ? storedBytes : committedStoredBytes;
     }
 
-    /** Includes what pending changes have freed, because a rollback needs it again. */
+    /** Returns the heap of the records, including what pending changes have freed, because a rollback needs it again. */
     public long getHeapBytes() {
         return pendingChangeCount == 0 ? heapBytes : Math.max(heapBytes, committedHeapBytes);
     }

@@ -27,7 +27,10 @@ public final class KeyTree {
         /** A common prefix of the keys of all {@link #records}. */
         byte[] prefix = NO_BYTES;
 
-        /** Of each key, the 8 bytes after the prefix. A search reads a record, a likely cache miss, only on a tie. */
+        /**
+         * For each key, the 8 bytes after the prefix. A search reads a record, which may miss the cache, only if these
+         * tie.
+         */
         final long[] heads = new long[NODE_CAPACITY];
 
         final Node[] children;

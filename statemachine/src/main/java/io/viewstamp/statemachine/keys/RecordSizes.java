@@ -5,7 +5,7 @@ public final class RecordSizes {
     private final int[] countsByBitLength = new int[Integer.SIZE];
     private final long[] bytesByBitLength = new long[Integer.SIZE];
 
-    /** @param sign 1 for an added record, and -1 for a removed one */
+    /** Counts an added record with a {@code sign} of 1, and a removed one with -1. */
     void countRecord(byte[] record, int sign) {
         int bitLength = Integer.SIZE - Integer.numberOfLeadingZeros(record.length);
         countsByBitLength[bitLength] += sign;

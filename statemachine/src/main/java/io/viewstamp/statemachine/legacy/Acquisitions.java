@@ -77,7 +77,10 @@ public final class Acquisitions {
         }
     }
 
-    /** For an ephemeral {@code record}. A session records only its last reacquisition, which may be that of another key. */
+    /**
+     * Returns an upper bound of the revision at which the ephemeral {@code record} was last acquired. A session
+     * records only its last reacquisition, which may be that of another key.
+     */
     public long computeAcquisitionRevision(byte[] record) {
         Session session = sessions.findSession(Records.getSessionId(record), 0);
         long reacquisitionRevision = session == null ? Long.MAX_VALUE : session.reacquisitionRevision;

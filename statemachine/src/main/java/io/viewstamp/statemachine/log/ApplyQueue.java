@@ -9,12 +9,12 @@ import java.util.function.BooleanSupplier;
  * renewals, the replication protocol and other groups between the steps.
  */
 public final class ApplyQueue {
-    /** Beyond this, the queue is worked off without yielding. Only a backup far slower than its primary gets there. */
+    /** Above this size, the queue is applied without yielding. Only a backup far slower than its primary reaches it. */
     private static final long MAX_QUEUED_BYTES = 64L << 20;
 
     private static final int TASK_OVERHEAD_BYTES = 64;
 
-    /** @param step returns true when the task is finished */
+    /** A queued entry or action, whose {@code step} returns true when it is finished. */
     private record Task(BooleanSupplier step, int sizeBytes) {}
 
     private final ArrayDeque<Task> tasks = new ArrayDeque<>(0);

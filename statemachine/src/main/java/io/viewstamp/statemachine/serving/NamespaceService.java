@@ -87,16 +87,19 @@ public final class NamespaceService implements GroupService {
         return restore(context, input, options, _ -> true);
     }
 
-    /** As above. {@code hasRoom} receives the growing heap estimate of the state, and causes an IOException by returning false. */
+    /**
+     * Reads a snapshot, and passes the growing heap estimate of its state to {@code hasCapacity}. Throws an
+     * IOException if that returns false.
+     */
     public static NamespaceService restore(
-            ServiceContext context, InputStream input, NamespaceOptions options, LongPredicate hasRoom)
+            ServiceContext context, InputStream input, NamespaceOptions options, LongPredicate hasCapacity)
             throws IOException {
-        return new NamespaceService(context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasRoom)));
+        return new NamespaceService(context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasCapacity)));
     }
 
-    /** Calls {@code hasRoom} as {@link #restore} would, but builds no state. */
-    public static void measureSnapshot(InputStream input, LongPredicate hasRoom) throws IOException {
-        NamespaceSnapshot.measureState(input, new SnapshotMeter(hasRoom));
+    /** Calls {@code hasCapacity} as {@link #restore} would, but builds no state. */
+    public static void measureSnapshot(InputStream input, LongPredicate hasCapacity) throws IOException {
+        NamespaceSnapshot.measureState(input, new SnapshotMeter(hasCapacity));
     }
 
     @Override

@@ -142,7 +142,7 @@ final class WriteProcessor implements PrimaryInputs {
         upgrade.raiseLevelIfSupported();
         if (decoded instanceof ClientRequest.Put put
                 && (put.write().sessionId() == 0 || !acquisitionDelays.isActive())
-                && admission.hasRoomForKey(put.write())
+                && admission.hasCapacityForKey(put.write())
                 && resultEvictor.getUnloggedTimeoutMillis(put.write().clientId(), put.timeoutMillis()) == 0) {
             WriteCost cost = WriteCost.estimateKeyWrite(put.write(), state, backlog);
             if (!tryChargeWrite(cost, put.write().sessionId() != 0 || caller.isNode())
@@ -183,7 +183,7 @@ final class WriteProcessor implements PrimaryInputs {
 
     /**
      * Logs a failing command under the number of an invalid write, so that the writes behind it are in order. If the log has no
-     * room, their client sends them again.
+     * capacity, their client sends them again.
      */
     void skipRequestNumber(Write write) {
         RequestValidator.validateNumbers(write.getClientId(), write.getRequestNumber(), write.getLowestPendingNumber());
@@ -196,11 +196,11 @@ final class WriteProcessor implements PrimaryInputs {
     }
 
     private boolean tryChargeWrite(WriteCost cost, boolean isHighPriority) {
-        return backlog.hasRoom(cost) && context.tryChargeWrite(cost.getBytes(), isHighPriority);
+        return backlog.hasCapacity(cost) && context.tryChargeWrite(cost.getBytes(), isHighPriority);
     }
 
     private boolean tryChargeDeletion(WriteCost cost, @Nullable DeletionStep step) {
-        return step != null && backlog.hasRoom(cost) && context.tryChargeDeletion(step, cost.getBytes());
+        return step != null && backlog.hasCapacity(cost) && context.tryChargeDeletion(step, cost.getBytes());
     }
 
     private void countRevocation(Command command, int increment) {
@@ -313,7 +313,10 @@ final class WriteProcessor implements PrimaryInputs {
         tickCompactorIfDue();
     }
 
-    /** Under a steady load of long entries, no tick falls between two of them. */
+    /**
+     * Runs a due tick of the compactor. Called after each entry too, because consecutive long entries leave no tick
+     * between them.
+     */
     private void tickCompactorIfDue() {
         if (isCompactorTickDue && state.isActive() && !state.isSuspended()) {
             isCompactorTickDue = false;

@@ -11,10 +11,13 @@ public final class Session {
     /** A reading of the serving clock that is later than the send of every acknowledged renewal, or NOT_IDLE. */
     long idleSinceMillis = NOT_IDLE;
 
-    /** Of the last transaction or put with reacquires_lock that has rewritten one of the session's keys, or 0. */
+    /** The revision of the last transaction, or put with reacquires_lock, that rewrote one of the session's keys, or 0. */
     public long reacquisitionRevision;
 
-    /** Of the last transaction that contained a put of one of the session's keys but did not execute it, or 0. */
+    /**
+     * The number of the last transaction that contained a put of one of the session's keys but did not execute it, or
+     * 0.
+     */
     public long confirmationNumber;
 
     /** A Bloom filter of the keys of all such puts; see {@code AcquisitionLimit.computeKeyBits}. */

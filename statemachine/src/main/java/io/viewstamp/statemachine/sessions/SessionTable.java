@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionTable {
     private static final int MAX_SESSION_COUNT = 1_000_000;
 
-    /** In the order of opening, which a snapshot preserves. */
+    /** The sessions in the order of opening, which a snapshot preserves. */
     private final OrderedSessions orderedSessions = new OrderedSessions();
 
     private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>();

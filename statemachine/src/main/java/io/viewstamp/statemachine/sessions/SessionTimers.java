@@ -34,15 +34,21 @@ import org.jspecify.annotations.Nullable;
 public final class SessionTimers {
     private static final int MAX_SESSIONS_PER_EXPIRY = 256;
 
-    /** Entries that commit together are applied without a break, so this bounds the stall of a mass expiry. */
+    /**
+     * The most sessions with an unapplied expiry entry. Entries that commit together are applied without yielding, so
+     * this bounds the stall of a mass expiry.
+     */
     private static final int MAX_EXPIRING_SESSIONS = 2048;
 
     private static final int MAX_SESSIONS_PER_MARK = 4096;
 
-    /** Clients renew after a third of the TTL. */
+    /**
+     * A session without a renewal after this fraction of the shortest TTL is late. Clients renew after a third of
+     * theirs.
+     */
     private static final double LATE_TTL_FRACTION = 0.4;
 
-    /** Covers the clients' backoff after a long outage; a backlog that follows postpones expiry by itself. */
+    /** The longest extra postponement of expiry for an outage. It covers the clients' backoff before they reconnect. */
     private static final long MAX_OUTAGE_GRACE_MILLIS = 10_000;
 
     private static final long MIN_CLOCK_ENTRY_INTERVAL_MILLIS = 100;

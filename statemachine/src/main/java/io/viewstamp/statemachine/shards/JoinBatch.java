@@ -44,7 +44,7 @@ final class JoinBatch {
         this.timers = shardSet.table.timers;
     }
 
-    /** @param isFirstMember true if the set had no other member */
+    /** Adds a join to the batch; {@code isFirstMember} is true if the set had no other member. */
     void addJoin(boolean isFirstMember) {
         if (balancingTimer == null) {
             balancingTimer = timers.start(MAX_BALANCING_DELAY_MILLIS, this::endBatch);

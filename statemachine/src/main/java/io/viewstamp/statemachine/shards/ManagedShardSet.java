@@ -47,7 +47,10 @@ public final class ManagedShardSet extends ShardSet {
 
     int heldShardCount;
 
-    /** Keeps pins and drains, and a resized set without worker records, which an eviction or a lack of budget removes early. */
+    /**
+     * While this timer runs, a set without members keeps its pins, drains and former counts, even after an eviction or
+     * a lack of budget has removed its worker records.
+     */
     LoggedTimers.@Nullable Timer retentionTimer;
 
     /** By session id. */
@@ -123,7 +126,7 @@ public final class ManagedShardSet extends ShardSet {
         return isIdle() && workers.getWorkers().isEmpty() && (retentionTimer == null || formerShardCounts.isEmpty());
     }
 
-    /** Follows the end of a member or a reservation, and the drain of an absent worker. */
+    /** Call this after a member or a reservation has ended, and after an absent worker was drained. */
     void restartRetentionTimer() {
         if (table.hasFeatureLevel(FeatureLevel.SHARD_SET_RETENTION) && members.isEmpty()) {
             cancelRetentionTimer();

@@ -11,7 +11,7 @@ final class Shard {
 
     // ShardAssignment changes these.
 
-    /** Null if no worker has room, or if a resize has removed the shard. */
+    /** Null if no worker has capacity, or if a resize has removed the shard. */
     @Nullable
     Worker assignee;
 

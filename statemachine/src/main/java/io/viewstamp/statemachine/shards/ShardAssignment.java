@@ -21,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  * calls alone, and each call takes logarithmic time per shard that it moves.
  */
 final class ShardAssignment {
-    /** Beyond this the last entry is replaced, so that both the first and the latest worker can get a shard back. */
+    /**
+     * The most former workers that a shard records. A further one replaces the last, so both the first and the latest
+     * worker can get the shard back.
+     */
     private static final int MAX_FORMER_WORKERS = 8;
 
-    /** Longer than {@link #shardCount} while removed shards wait for their release. */
+    /** The shards by index. The list is longer than {@link #shardCount} while removed shards wait for their release. */
     final List<Shard> shards = new ArrayList<>();
 
     private final WorkerRanking ranking;
@@ -33,13 +36,13 @@ final class ShardAssignment {
     private final FeatureLevelSource features;
     private final TreeSet<Integer> unassignedIndexes = new TreeSet<>();
 
-    /** Apart from the others, because fewer workers may receive them. */
+    /** The unassigned shards whose last grant failed. They have their own set, because fewer workers may receive them. */
     private final TreeSet<Integer> unassignedFailedIndexes = new TreeSet<>();
 
     private final Set<Shard> shardsMovedByOperator = new TreeSet<>(Comparator.comparingInt(shard -> shard.index));
     private int shardCount;
 
-    /** @param onAssigneeChanged receives the shard's index, and must not call back */
+    /** Creates an empty assignment. {@code onAssigneeChanged} receives a shard's index, and must not call this object. */
     ShardAssignment(IntConsumer onAssigneeChanged, FeatureLevelSource features, ReplayCost replayCost) {
         this.ranking = new WorkerRanking(replayCost);
         this.replayCost = replayCost;
@@ -156,7 +159,7 @@ final class ShardAssignment {
 
     private void returnFormerShards(Worker worker) {
         forEachShard(worker.formerShards.toIntArray(), shard -> {
-            if (worker.hasRoom() && worker.accepts(shard) && !shard.isFixed()) {
+            if (worker.hasCapacity() && worker.accepts(shard) && !shard.isFixed()) {
                 assign(shard, worker);
             } else {
                 removeFormerWorker(shard, worker);
@@ -165,7 +168,7 @@ final class ShardAssignment {
     }
 
     /**
-     * Gives each shard without an assignee to the least loaded worker that has room for it. Returns the number of assigned
+     * Gives each shard without an assignee to the least loaded worker that has capacity for it. Returns the number of assigned
      * shards, which is at most {@code maxCount}.
      */
     int assignFreeShards(int maxCount) {
@@ -193,27 +196,27 @@ final class ShardAssignment {
     }
 
     /**
-     * Moves one shard if that makes the spread more even, or else makes room for an unassigned one. Each call lowers a bounded sum
+     * Moves one shard if that makes the spread more even, or else frees capacity for an unassigned one. Each call lowers a bounded sum
      * or the number of unassigned shards, so repeated calls end with false.
      */
     boolean improveBalance() {
         for (int indexLimit : ranking.getAcceptedShardCounts()) {
             Worker receiver = ranking.findReceiver(indexLimit - 1, Worker.Availability.AVAILABLE);
             if (receiver != null && tryBalancingMove(receiver)) {
-                // The donor may now have room for a shard that the receiver does not accept.
+                // The donor may now have capacity for a shard that the receiver does not accept.
                 assignFreeShards(1);
                 return true;
             }
         }
         return features.hasFeatureLevel(FeatureLevel.REVISED_SHARD_ASSIGNMENT)
-                && (tryMakeRoom(unassignedIndexes) || tryMakeRoom(unassignedFailedIndexes));
+                && (tryFreeCapacity(unassignedIndexes) || tryFreeCapacity(unassignedFailedIndexes));
     }
 
     /**
      * Assigns the first of {@code indexes}, which only full workers accept, through a chain of workers that each pass a shard to
      * one that accepts fewer indexes. Moves nothing unless the chain is complete, because balancing would undo it.
      */
-    private boolean tryMakeRoom(NavigableSet<Integer> indexes) {
+    private boolean tryFreeCapacity(NavigableSet<Integer> indexes) {
         if (indexes.isEmpty()) {
             return false;
         }
@@ -237,7 +240,7 @@ final class ShardAssignment {
 
     private boolean tryBalancingMove(Worker receiver) {
         Worker donor = ranking.findDonor(receiver);
-        if (donor == null || !receiver.hasRoom() || WorkerRanking.evaluateMove(donor, receiver) >= 0) {
+        if (donor == null || !receiver.hasCapacity() || WorkerRanking.evaluateMove(donor, receiver) >= 0) {
             return false;
         }
         moveOneShard(donor, receiver);
@@ -306,7 +309,7 @@ final class ShardAssignment {
         }
         if (formerWorker != null && !formerWorker.equals(worker)) {
             formerWorker.pinnedShards.remove(shard.index);
-            // A worker that has rejoined with a lower maximum can have more pins than room.
+            // A worker that has rejoined with a lower maximum can have more pins than capacity.
             if (formerWorker.pinnedShards.size() >= formerWorker.capacity.maxShards()) {
                 returnPinnedShards(formerWorker);
             }
@@ -327,7 +330,7 @@ final class ShardAssignment {
                         .toList());
     }
 
-    /** @param worker null leaves the shard to {@link #assignFreeShards} */
+    /** Assigns {@code shard} to {@code worker}, or with null leaves it to {@link #assignFreeShards}. */
     void assign(Shard shard, @Nullable Worker worker) {
         if (shard.isAssignedTo(worker)) {
             return;

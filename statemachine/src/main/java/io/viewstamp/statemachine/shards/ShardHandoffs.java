@@ -121,7 +121,7 @@ final class ShardHandoffs {
         enterPhase(shard, ShardState.Phase.RELEASING, owner.settings.getReleaseTimeoutMillis() + STUCK_MARGIN_MILLIS);
     }
 
-    /** @param reason null if the owner's membership ends too */
+    /** Ends the grant of {@code election}; {@code reason} is null if the owner's membership ends too. */
     void endGrant(Election election, @Nullable ShardResignReason reason) {
         Shard shard = shardSet.assignment.shards.get(election.shardIndex);
         ShardMember owner = shardSet.getMember(requireNonNull(election.leader));

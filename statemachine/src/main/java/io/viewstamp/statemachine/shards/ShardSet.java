@@ -26,12 +26,12 @@ public abstract sealed class ShardSet implements ElectionGroup permits Unmanaged
 
     private final TreeMap<Integer, Integer> memberCountByValueBytes = new TreeMap<>();
 
-    public ShardSet(String name, ShardSets table) {
+    ShardSet(String name, ShardSets table) {
         this.name = name;
         this.table = table;
     }
 
-    /** Excludes the shards that a resize has removed and that are not released yet. */
+    /** Returns the number of shards, without those that a resize has removed and that are not released yet. */
     public abstract int getShardCount();
 
     /** Returns true if a join may name this count. */

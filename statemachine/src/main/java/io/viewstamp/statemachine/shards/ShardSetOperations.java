@@ -61,7 +61,7 @@ final class ShardSetOperations {
         if (!worker.accepts(shard)) {
             return "the worker accepts only indexes below shard_count=" + worker.capacity.acceptedShardCount();
         }
-        if (!worker.hasRoom() && !shard.isAssignedTo(worker)) {
+        if (!worker.hasCapacity() && !shard.isAssignedTo(worker)) {
             return "the worker has its max_shards=" + worker.capacity.maxShards();
         }
         if (!isPinning && shard.pinnedWorker != null && !worker.equals(shard.pinnedWorker)) {

@@ -72,7 +72,7 @@ public final class ShardSets {
         return shardSetsBySession.getValues(session);
     }
 
-    /** Includes the sets that are not visible. */
+    /** Returns the number of sets, including those that are not visible. */
     public int getShardSetCount() {
         return shardSets.size();
     }
@@ -265,7 +265,7 @@ public final class ShardSets {
         return evictedSessions;
     }
 
-    /** Only a reservation leaves shards unowned for longer if its timer starts again. */
+    /** Returns true if a set has a reservation, the only timer whose restart would leave shards unowned for longer. */
     private boolean needsTimerProgress() {
         return hasFeatureLevel(FeatureLevel.TIMER_PROGRESS)
                 && shardSets.values().stream()
@@ -311,7 +311,7 @@ public final class ShardSets {
         };
     }
 
-    /** Follows the restoration of the holds and, at feature level 2, {@link #enableManagedSets}. */
+    /** Restores the sets. The holds must be restored, and the feature level raised, before this call. */
     public void restoreState(SnapshotHeader header, SessionTable sessions) throws IOException {
         timers.lastId = header.getLastTimerId();
         incarnations.lastNumber = header.getLastIncarnation();

@@ -13,7 +13,7 @@ final class Worker {
     /** What the assignment may do with a worker. Of the first three, an earlier one is preferred as a receiver. */
     enum Availability {
         AVAILABLE,
-        /** Receives only shards for which no available worker has room. */
+        /** Receives only shards for which no available worker has capacity. */
         PROBATION,
         /** As {@link #PROBATION}, except for shards whose last grant failed. */
         BACKING_OFF,
@@ -29,7 +29,7 @@ final class Worker {
         }
     }
 
-    /** @param acceptedShardCount the worker accepts only indexes below this */
+    /** A worker's share and limits. It accepts only the indexes below {@code acceptedShardCount}. */
     record Capacity(int weight, int maxShards, int acceptedShardCount) {
         static Capacity of(JoinShardSetRequest request) {
             return new Capacity(
@@ -69,10 +69,10 @@ final class Worker {
     @Nullable
     ShardMember member;
 
-    /** That of its present or last member. */
+    /** The value of the worker's present or last member. */
     ByteString value;
 
-    /** That of its last former member; 0 below feature level 3. */
+    /** The incarnation of the worker's last former member; 0 below feature level 3. */
     long formerIncarnation;
 
     /** When the process of its present or last member first joined a set; 0 if unknown. */
@@ -118,7 +118,7 @@ final class Worker {
         return total.shardCount - getLoad();
     }
 
-    boolean hasRoom() {
+    boolean hasCapacity() {
         return getLoad() < capacity.maxShards();
     }
 

@@ -35,7 +35,7 @@ final class WorkerRanking {
 
     /** The rankings for one accepted shard count. */
     private static final class IndexRange {
-        /** The workers with this accepted count that have room. */
+        /** The workers with this accepted count that have capacity. */
         final TreeSet<Worker> receivers = new TreeSet<>(RECEIVER_ORDER);
 
         /** The workers, with any accepted count, that have a movable shard in this range. */
@@ -125,7 +125,7 @@ final class WorkerRanking {
 
     private static void rankInRange(Worker worker, int acceptedShardCount, IndexRange range) {
         if (worker.availability.isAtLeast(Worker.Availability.BACKING_OFF)
-                && worker.hasRoom()
+                && worker.hasCapacity()
                 && worker.capacity.acceptedShardCount() == acceptedShardCount) {
             range.receivers.add(worker);
         }
@@ -140,7 +140,7 @@ final class WorkerRanking {
         return ranges.navigableKeySet();
     }
 
-    /** Returns the best worker that has room, accepts {@code index} and is at least that available. */
+    /** Returns the best worker that has capacity, accepts {@code index} and is at least that available. */
     @Nullable
     Worker findReceiver(int index, Worker.Availability minAvailability) {
         Worker best = null;
@@ -163,7 +163,7 @@ final class WorkerRanking {
                 worker -> -worker.getLoadInOtherSets());
     }
 
-    /** Returns an available worker that has room, and accepts the most indexes. */
+    /** Returns an available worker that has capacity, and accepts the most indexes. */
     @Nullable
     Worker findLeastRestrictedReceiver() {
         for (int indexLimit : ranges.descendingKeySet()) {

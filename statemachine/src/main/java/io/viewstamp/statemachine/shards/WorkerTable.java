@@ -130,7 +130,7 @@ final class WorkerTable {
         }
     }
 
-    /** @param seed differs between namespaces */
+    /** Creates a worker. {@code seed} differs between namespaces, so that their sets prefer different workers. */
     Worker createWorker(MemberSettings settings, Worker.Capacity capacity, long seed) {
         ByteString key = Worker.toKey(settings.getInstanceId(), settings.getValue());
         long preference = hashBytes(hashBytes(mixBits(seed), ByteString.copyFromUtf8(shardSet.name)), key);
@@ -310,7 +310,7 @@ final class WorkerTable {
         }
     }
 
-    /** Follows every change of the worker's phase, drain or member, and of whether that member is stuck. */
+    /** Call this after every change of the worker's phase, drain or member, and of whether that member is stuck. */
     void updateAvailability(Worker worker) {
         shardSet.assignment.setAvailability(worker, computeAvailability(worker));
     }

@@ -23,14 +23,14 @@ public final class SnapshotMeter {
     private static final int MIN_STEP_BYTES = 64 * 1024;
     private static final int STEP_DIVISOR = 64;
 
-    private final LongPredicate hasRoom;
+    private final LongPredicate hasCapacity;
     private long heapBytes;
     private long discountBytes;
     private long discountLimitBytes = Long.MAX_VALUE;
     private long reportedBytes;
 
-    public SnapshotMeter(LongPredicate hasRoom) {
-        this.hasRoom = hasRoom;
+    public SnapshotMeter(LongPredicate hasCapacity) {
+        this.hasCapacity = hasCapacity;
     }
 
     /** Adds one encoded element of a field of the {@link SnapshotHeader}. */
@@ -110,7 +110,7 @@ public final class SnapshotMeter {
         long accountedBytes = heapBytes - Math.min(discountBytes, discountLimitBytes);
         if (accountedBytes - reportedBytes >= Math.max(MIN_STEP_BYTES, reportedBytes / STEP_DIVISOR)) {
             reportedBytes = accountedBytes;
-            if (!hasRoom.test(accountedBytes)) {
+            if (!hasCapacity.test(accountedBytes)) {
                 throw new IOException("the snapshot's state needs at least " + accountedBytes
                         + " bytes, which exceeds the free memory");
             }

@@ -11,7 +11,7 @@ import io.viewstamp.statemachine.RequestException;
  * chunk is an encoded body with some of the repeated elements. A protobuf parser merges the occurrences of a field.
  */
 public final class ResponseChunks {
-    /** Below the largest frame that clients accept. */
+    /** The limit on the size of a response, which is below the largest frame that clients accept. */
     private static final long MAX_BYTES = 511L << 20;
 
     /** The size of the largest page, which even a full node sends. */

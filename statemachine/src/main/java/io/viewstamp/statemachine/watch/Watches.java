@@ -301,7 +301,7 @@ public final class Watches {
         final List<Watch> watches = new ArrayList<>();
         final List<Event> events = new ArrayList<>();
 
-        /** Of each event, the index in the history. */
+        /** The index in the history of each event. */
         final IntArrayList changeIndexes = new IntArrayList();
 
         private final Map<Integer, ByteString> chunksByStart = new HashMap<>();
