@@ -59,18 +59,18 @@ public interface ServiceContext {
     }
 
     /**
-     * Names a reachable member that has no memory or disk space for {@code addedBytes} of state, with its use and its
-     * limit, or returns null. Only the primary's decisions may depend on the result, never an execution.
+     * Checks that every reachable member has the memory and disk space for {@code addedBytes} of state. Only the
+     * primary's decisions may depend on the result, never an execution.
      *
      * @param mayUseReserve true for sessions and elections
      */
-    default @Nullable String findMemberShortage(long addedBytes, boolean mayUseReserve) {
-        return null;
+    default CapacityResult checkCapacity(long addedBytes, boolean mayUseReserve) {
+        return CapacityResult.AVAILABLE;
     }
 
-    /** The same for the heap that a single write needs while it executes, which its later compaction may free again. */
-    default @Nullable String findExecutionShortage(long costBytes) {
-        return null;
+    /** Checks that every reachable member has the heap that one write needs while it executes. */
+    default CapacityResult checkExecutionCapacity(long costBytes) {
+        return CapacityResult.AVAILABLE;
     }
 
     /**
@@ -87,7 +87,7 @@ public interface ServiceContext {
         return false;
     }
 
-    /** As {@link #findMemberShortage}, for one more stream on this node. One that {@code isResumed} has a higher limit. */
+    /** Returns this node's reason to refuse one more stream, or null. A stream that {@code isResumed} has a higher limit. */
     default @Nullable String findStreamShortage(boolean isResumed) {
         return null;
     }

@@ -113,17 +113,20 @@ public final class TestGroup implements ServiceContext {
     }
 
     @Override
-    public String findMemberShortage(long addedBytes, boolean mayUseReserve) {
-        return addedBytes - (mayUseReserve ? reserveBytes : 0) <= freeBytes ? null : "n2 lacks memory_bytes";
+    public CapacityResult checkCapacity(long addedBytes, boolean mayUseReserve) {
+        return addedBytes - (mayUseReserve ? reserveBytes : 0) <= freeBytes
+                ? CapacityResult.AVAILABLE
+                : CapacityResult.fromShortage("n2 lacks memory_bytes");
     }
 
     @Override
     public @Nullable String findStreamShortage(boolean isResumed) {
-        return findMemberShortage(1, isResumed);
+        CapacityResult capacity = checkCapacity(1, isResumed);
+        return capacity.hasCapacity() ? null : capacity.shortage();
     }
 
     @Override
-    public boolean tryChargeWrite(long costBytes, boolean isEssential) {
+    public boolean tryChargeWrite(long costBytes, boolean isHighPriority) {
         lastWriteCostBytes = costBytes;
         return true;
     }

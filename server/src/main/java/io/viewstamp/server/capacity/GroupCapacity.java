@@ -7,6 +7,7 @@ import io.viewstamp.server.budget.MemoryLedger;
 import io.viewstamp.server.budget.MemoryPressure;
 import io.viewstamp.server.budget.TokenBucket;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.CapacityResult;
 import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.ServiceContext;
 import java.util.List;
@@ -133,31 +134,29 @@ public final class GroupCapacity {
                                 : MemoryLedger.HEAP + " or log_bytes");
     }
 
-    /** See {@link ServiceContext#findExecutionShortage}. */
-    @Nullable
-    public String findExecutionShortage(long costBytes) {
+    /** See {@link ServiceContext#checkExecutionCapacity}. */
+    public CapacityResult checkExecutionCapacity(long costBytes) {
         List<MemberCapacity> capacities = members.getMembers();
         for (int index = 0; index < capacities.size(); index++) {
             CapacityReport report = capacities.get(index).getReport();
             if (exceedsLimit(costBytes, report, MemoryPressure::getMaxWriteBytes)) {
-                return describeRefusal(index, report) + ", required=" + costBytes;
+                return CapacityResult.fromShortage(describeRefusal(index, report) + ", required=" + costBytes);
             }
         }
-        return null;
+        return CapacityResult.AVAILABLE;
     }
 
-    /** See {@link ServiceContext#findMemberShortage}. */
-    @Nullable
-    public String findMemberShortage(long addedBytes, boolean mayUseReserve) {
+    /** See {@link ServiceContext#checkCapacity}. */
+    public CapacityResult checkCapacity(long addedBytes, boolean mayUseReserve) {
         List<MemberCapacity> capacities = members.getMembers();
         for (int index = 0; index < capacities.size(); index++) {
             CapacityReport report = capacities.get(index).getReport();
             if (report.getUsedBytes() + addedBytes - (mayUseReserve ? report.getReserveBytes() : 0)
                     > report.getLimitBytes()) {
-                return describeRefusal(index, report);
+                return CapacityResult.fromShortage(describeRefusal(index, report));
             }
         }
-        return null;
+        return CapacityResult.AVAILABLE;
     }
 
     private String describeRefusal(int memberIndex, CapacityReport report) {

@@ -7,6 +7,7 @@ import io.viewstamp.server.capacity.GroupCapacity;
 import io.viewstamp.server.replica.PeerLevels;
 import io.viewstamp.server.serving.OutageMeter;
 import io.viewstamp.server.transport.Loop;
+import io.viewstamp.statemachine.CapacityResult;
 import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.GroupService;
 import io.viewstamp.statemachine.HistoryLimits;
@@ -50,13 +51,13 @@ final class GroupServiceContext implements ServiceContext {
     }
 
     @Override
-    public @Nullable String findMemberShortage(long addedBytes, boolean mayUseReserve) {
-        return capacity.findMemberShortage(addedBytes, mayUseReserve);
+    public CapacityResult checkCapacity(long addedBytes, boolean mayUseReserve) {
+        return capacity.checkCapacity(addedBytes, mayUseReserve);
     }
 
     @Override
-    public @Nullable String findExecutionShortage(long costBytes) {
-        return capacity.findExecutionShortage(costBytes);
+    public CapacityResult checkExecutionCapacity(long costBytes) {
+        return capacity.checkExecutionCapacity(costBytes);
     }
 
     @Override

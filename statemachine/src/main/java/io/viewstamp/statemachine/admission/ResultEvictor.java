@@ -89,7 +89,8 @@ public final class ResultEvictor {
     /** A deletion needs a registration, so none is refused. Beyond the reserve, each displaces the least recent client. */
     private void evictSurplusClients() {
         int surplusCount = state.clients.getClientCount() - Math.max(MIN_CLIENT_COUNT, admittedClientCount);
-        if (surplusCount <= 0 || context.findMemberShortage(HeapSizes.CLIENT_BYTES, true) == null) {
+        if (surplusCount <= 0
+                || context.checkCapacity(HeapSizes.CLIENT_BYTES, true).hasCapacity()) {
             admittedClientCount = state.clients.getClientCount();
         } else if (!state.clients.hasClient(lastEvictedClientId)) {
             for (long clientId : state.clients.findLeastRecentClientIds(surplusCount)) {
@@ -174,6 +175,6 @@ public final class ResultEvictor {
     private boolean isMemoryShort() {
         long resultBytes = state.clients.getResultBytes();
         return resultBytes > state.settings.getMaxCachedResultBytes() / 2
-                || context.findMemberShortage(resultBytes, false) != null;
+                || !context.checkCapacity(resultBytes, false).hasCapacity();
     }
 }

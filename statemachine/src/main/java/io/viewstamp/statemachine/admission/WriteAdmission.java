@@ -15,6 +15,7 @@ import io.viewstamp.protocol.TxnOperation;
 import io.viewstamp.protocol.TxnRequest;
 import io.viewstamp.protocol.Write;
 import io.viewstamp.statemachine.Caller;
+import io.viewstamp.statemachine.CapacityResult;
 import io.viewstamp.statemachine.DeletionStep;
 import io.viewstamp.statemachine.HeapSizes;
 import io.viewstamp.statemachine.RequestException;
@@ -80,29 +81,30 @@ public final class WriteAdmission {
         Command command = write.getCommand();
         WriteCost cost = estimateCost(write);
         // Deleting a namespace needs writes to the catalog.
-        String shortage = caller.isNode() && !command.hasImportKeys() ? null : findShortage(command);
-        if (shortage != null && !getHandler(command).enlargesState(command, estimator)) {
+        CapacityResult capacity =
+                caller.isNode() && !command.hasImportKeys() ? CapacityResult.AVAILABLE : checkGrowth(command);
+        if (!capacity.hasCapacity() && !getHandler(command).enlargesState(command, estimator)) {
             boolean isWithinMargin = isWithinResultMargin(context);
             if (cost.getResultBytes() <= (isWithinMargin ? MAX_SMALL_RESULT_BYTES : 0)) {
-                shortage = null;
+                capacity = CapacityResult.AVAILABLE;
             } else if (command.hasTxn()
                     && !containsOperation(
                             command.getTxn(), operation -> operation.getPut().getReturnPrevious())) {
                 // Only the execution shows whether a branch with a read runs.
-                lastRefusal = createRefusal(shortage);
+                lastRefusal = createRefusal(capacity.shortage());
                 entry.setWrite(write.toBuilder()
                         .setCommand(command.toBuilder().setTxn(replaceLargeReads(command.getTxn(), isWithinMargin))));
                 cost = estimateCost(entry.getWrite());
-                shortage = null;
+                capacity = CapacityResult.AVAILABLE;
             }
         }
-        if (shortage == null) {
-            shortage = context.findExecutionShortage(cost.getBytes());
+        if (capacity.hasCapacity()) {
+            capacity = context.checkExecutionCapacity(cost.getBytes());
         }
-        if (shortage == null) {
+        if (capacity.hasCapacity()) {
             return cost;
         }
-        lastRefusal = createRefusal(shortage);
+        lastRefusal = createRefusal(capacity.shortage());
         if (write.getClientId() == 0 || command.hasImportKeys()) {
             throw new RequestException(lastRefusal);
         }
@@ -114,7 +116,7 @@ public final class WriteAdmission {
     }
 
     static boolean isWithinResultMargin(ServiceContext context) {
-        return context.findMemberShortage(-SMALL_RESULT_MARGIN_BYTES, true) == null;
+        return context.checkCapacity(-SMALL_RESULT_MARGIN_BYTES, true).hasCapacity();
     }
 
     /**
@@ -198,7 +200,8 @@ public final class WriteAdmission {
     public boolean hasCapacityForKey(KeyWrite write) {
         int bytes = HeapSizes.estimateRecord(
                 Records.HEADER_BYTES + write.key().length + write.value().size(), write.sessionId() != 0);
-        if (context.findMemberShortage(bytes + (write.isConditional() ? 1L : 0L), false) == null) {
+        if (context.checkCapacity(bytes + (write.isConditional() ? 1L : 0L), false)
+                .hasCapacity()) {
             return true;
         }
         byte[] replaced = state.keys.tree.get(write.key());
@@ -245,16 +248,16 @@ public final class WriteAdmission {
                 : Response.newBuilder().setFailure(lastRefusal).build();
     }
 
-    private @Nullable String findShortage(Command command) {
+    private CapacityResult checkGrowth(Command command) {
         CommandHandler handler = getHandler(command);
         // Looks up the replaced keys only if the write might not fit.
         long maxBytes = handler.estimateGrowth(command, estimator, false);
-        if (maxBytes == 0 || context.findMemberShortage(maxBytes, false) == null) {
-            return null;
+        if (maxBytes == 0 || context.checkCapacity(maxBytes, false).hasCapacity()) {
+            return CapacityResult.AVAILABLE;
         }
         long addedBytes = handler.estimateGrowth(command, estimator, true);
         return addedBytes == 0
-                ? null
-                : context.findMemberShortage(addedBytes, handler.mayUseReserve(command, estimator, addedBytes));
+                ? CapacityResult.AVAILABLE
+                : context.checkCapacity(addedBytes, handler.mayUseReserve(command, estimator, addedBytes));
     }
 }

@@ -94,7 +94,8 @@ public final class NamespaceService implements GroupService {
     public static NamespaceService restore(
             ServiceContext context, InputStream input, NamespaceOptions options, LongPredicate hasCapacity)
             throws IOException {
-        return new NamespaceService(context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasCapacity)));
+        return new NamespaceService(
+                context, options, NamespaceSnapshot.readState(input, new SnapshotMeter(hasCapacity)));
     }
 
     /** Calls {@code hasCapacity} as {@link #restore} would, but builds no state. */
