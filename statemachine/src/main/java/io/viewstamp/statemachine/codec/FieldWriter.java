@@ -7,24 +7,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Writes protobuf fields into an array that has space for them. Each method returns the offset after its output. */
-public final class FieldWriter {
+final class FieldWriter {
     private FieldWriter() {}
 
     static int createTag(int fieldNumber, int wireType) {
         return fieldNumber << 3 | wireType;
     }
 
-    public static int computeVarintSize(int fieldNumber, long value) {
+    static int computeVarintSize(int fieldNumber, long value) {
         return value == 0 ? 0 : CodedOutputStream.computeUInt64Size(fieldNumber, value);
     }
 
     /** Returns the size of a bytes or message field with {@code length} bytes of content. */
-    public static int computeDelimitedSize(int fieldNumber, int length) {
+    static int computeDelimitedSize(int fieldNumber, int length) {
         return CodedOutputStream.computeUInt32Size(fieldNumber, length) + length;
     }
 
     /** Omits the value 0. */
-    public static int writeVarint(byte[] buffer, int offset, int fieldNumber, long value) {
+    static int writeVarint(byte[] buffer, int offset, int fieldNumber, long value) {
         return value == 0
                 ? offset
                 : writeRawVarint(
@@ -34,14 +34,14 @@ public final class FieldWriter {
     }
 
     /** Writes what precedes the {@code length} bytes of a bytes or message field. */
-    public static int writeHeader(byte[] buffer, int offset, int fieldNumber, int length) {
+    static int writeHeader(byte[] buffer, int offset, int fieldNumber, int length) {
         return writeRawVarint(
                 buffer,
                 writeRawVarint(buffer, offset, createTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED)),
                 length);
     }
 
-    public static int writeBytes(
+    static int writeBytes(
             byte[] buffer, int offset, int fieldNumber, byte[] source, int sourceOffset, int length) {
         int contentOffset = writeHeader(buffer, offset, fieldNumber, length);
         System.arraycopy(source, sourceOffset, buffer, contentOffset, length);

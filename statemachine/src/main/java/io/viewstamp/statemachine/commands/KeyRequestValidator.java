@@ -26,7 +26,7 @@ public final class KeyRequestValidator {
 
     private KeyRequestValidator() {}
 
-    public static void validatePut(PutRequest request) {
+    static void validatePut(PutRequest request) {
         validateKeyAndValue(request.getKey().size(), request.getValue());
         if (request.getKeepValue() && !request.getValue().isEmpty()) {
             throw newInvalidArgument("value is provided together with keep_value");

@@ -45,7 +45,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
         this(state, reader, request, AcquisitionLimit.UNLIMITED);
     }
 
-    public Transaction(NamespaceState state, KeyReader reader, TxnRequest request, AcquisitionLimit acquisitionLimit) {
+    Transaction(NamespaceState state, KeyReader reader, TxnRequest request, AcquisitionLimit acquisitionLimit) {
         this.state = state;
         this.acquisitionLimit = acquisitionLimit;
         this.reader = reader;
@@ -157,7 +157,7 @@ public final class Transaction implements ResumableTask<TxnResponse> {
         }
     }
 
-    public static PutResponse putKey(
+    static PutResponse putKey(
             NamespaceState state, PutRequest request, boolean isConditional, ResponseLimit limit, WorkBudget budget) {
         byte[] key = request.getKey().toByteArray();
         byte[] previous = state.keys.tree.get(key);

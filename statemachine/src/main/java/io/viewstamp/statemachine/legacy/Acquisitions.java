@@ -39,7 +39,7 @@ public final class Acquisitions {
                 * HeapSizes.RECENT_KEY_BYTES;
     }
 
-    public long getLastConfirmationNumber() {
+    long getLastConfirmationNumber() {
         return lastConfirmationNumber;
     }
 

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
  * A bounded, replicated map from keys to the highest number recorded for each. An eviction or a hash collision can only raise
  * the number of a key. Snapshots and execution depend on the capacity and the hash function.
  */
-public final class RecentKeyNumbers {
+final class RecentKeyNumbers {
     private static final int MAX_ENTRY_COUNT = 512;
     private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
     private static final long FNV_PRIME = 0x100000001b3L;
@@ -18,11 +18,11 @@ public final class RecentKeyNumbers {
 
     private long maxEvictedNumber;
 
-    public int getEntryCount() {
+    int getEntryCount() {
         return numbersByKeyHash.size();
     }
 
-    public void recordNumber(ByteString key, long number) {
+    void recordNumber(ByteString key, long number) {
         long keyHash = computeHash(key);
         numbersByKeyHash.putAndMoveToLast(
                 keyHash, Math.max(number, numbersByKeyHash.getOrDefault(keyHash, maxEvictedNumber)));
@@ -47,7 +47,7 @@ public final class RecentKeyNumbers {
         return hash;
     }
 
-    public RecentKeyNumbersState captureState() {
+    RecentKeyNumbersState captureState() {
         return RecentKeyNumbersState.newBuilder()
                 .addAllKeyHashes(numbersByKeyHash.keySet())
                 .addAllNumbers(numbersByKeyHash.values())
@@ -55,7 +55,7 @@ public final class RecentKeyNumbers {
                 .build();
     }
 
-    public void restoreState(RecentKeyNumbersState state) {
+    void restoreState(RecentKeyNumbersState state) {
         if (state.getKeyHashesCount() != state.getNumbersCount()) {
             throw new IllegalStateException("key_hashes has " + state.getKeyHashesCount()
                     + " elements, but numbers has " + state.getNumbersCount());
