@@ -41,8 +41,7 @@ final class FieldWriter {
                 length);
     }
 
-    static int writeBytes(
-            byte[] buffer, int offset, int fieldNumber, byte[] source, int sourceOffset, int length) {
+    static int writeBytes(byte[] buffer, int offset, int fieldNumber, byte[] source, int sourceOffset, int length) {
         int contentOffset = writeHeader(buffer, offset, fieldNumber, length);
         System.arraycopy(source, sourceOffset, buffer, contentOffset, length);
         return contentOffset + length;
